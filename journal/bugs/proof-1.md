@@ -1,6 +1,6 @@
 # proof-1: a connection that mixes reads and writes of a contended key falls behind
 
-**Found by** a model testing [the proofs of a connection](../decisions/connection-proofs.md). It is open. One connection sends without waiting for replies. Its writes of a key have a `GET` between them, or are conditional, and another client writes that key.
+**Found by** a model testing [the proofs of a connection](../decisions/connection-proofs.md). One connection sends without waiting for replies. Its writes of a key have a `GET` between them, or are conditional, and another client writes that key.
 Replies are in order, so all keys of the connection wait.
 
 | Workload | Median | In 0.6.0 | In 0.5.0 |
@@ -14,12 +14,12 @@ One run each, on a loaded machine; that of 0.5.0 was earlier. In the last row, o
 **Cause,** by reading. `OperationWindow.KeyQueue` releases such writes one at a time. A proof covers only the other client's writes that preceded its start, and that client has written the key again since.
 So each write needs its own proof, which takes at least three round trips and 10 ms. The state lasts while 16 KiB arrive in that time.
 
-| Option, none built | Why not |
+| Option | Why not |
 |---|---|
 | Let one proof serve the next writes of the key | The client may close after the proof, and write the key through another connection. That write would be undone. |
 | Shorter proofs, or a higher limit than 16 KiB | They miss closes, as [proof-2](proof-2.md) did. |
-| Queue all of a connection's operations on the key at the leader, behind one proof | It should work, but reads and conditional writes would need an order across retries, which is a change of the protocol. |
+| Queue all of a connection's operations on the key at the leader, behind one proof | Reads and conditional writes need an order across retries, which took a change of the protocol. |
 
-A client avoids it if it waits for its replies, or uses the Java client.
+**Fix.** The waiting operations of a key now run as [one transaction, behind one proof](../decisions/cheap-connection-proofs.md), which has the figures.
 
-**Expected to fail.** `CloseDetectorTest.streamOfConditionalWritesOfOneKeyDoesNotFallBehind`.
+**Tests.** `CloseDetectorTest.streamOfConditionalWritesOfOneKeyDoesNotFallBehind` and `mergedOperationsReplyAsSeparateOnesDo`.

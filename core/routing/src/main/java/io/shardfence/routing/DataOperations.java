@@ -382,7 +382,8 @@ final class DataOperations {
         }
         if (caller.abandonmentTimes != null) {
             attempt.setAbandonmentTime(caller.abandonmentTimes.get(node));
-            // After a conflict it waits at the leader instead of being sent again. A request for a confirmation names no
+            // After a conflict it waits at the leader instead of being sent again. A request for a confirmation names
+            // no
             // attempt, so only for the first does it show that no attempt can apply.
             if (caller.isProvisionallyAbandoned() && operation.attempt == 1) {
                 attempt.setConfirmationDelayMs(caller.proofDelayMs);
@@ -640,7 +641,10 @@ final class DataOperations {
         if (operation.isUnconfirmed && operation.isInFlight()) {
             batcher.addWithdrawal(
                     operation.node,
-                    WriteId.newBuilder().setSession(session).setSequence(operation.sequence).build());
+                    WriteId.newBuilder()
+                            .setSession(session)
+                            .setSequence(operation.sequence)
+                            .build());
         }
         windows.releaseSlot(operation);
         pending.remove(operation.sequence);

@@ -60,10 +60,12 @@ public final class ScanCursors {
         Optional<NodeInfo> keeper = cursors.containsKey(handle)
                 ? Optional.empty()
                 : topology.getTopology().getNodesList().stream()
-                        .filter(node -> node.getId() != env.nodeId() && getNodeBits(node.getId()) == handle >>> RANDOM_BITS)
+                        .filter(node ->
+                                node.getId() != env.nodeId() && getNodeBits(node.getId()) == handle >>> RANDOM_BITS)
                         .findFirst();
         if (keeper.isPresent()) {
-            queries.sendToNode(keeper.get().getId(), ShardQuery.newBuilder().setFindCursor(handle), timeoutMs, callback);
+            queries.sendToNode(
+                    keeper.get().getId(), ShardQuery.newBuilder().setFindCursor(handle), timeoutMs, callback);
         } else {
             QueryResult result = new QueryResult(createReply(handle).build(), env.nodeId(), "");
             env.scheduler().defer(() -> callback.accept(result));
@@ -72,7 +74,11 @@ public final class ScanCursors {
 
     void onQuery(int peer, ShardQuery query) {
         ShardQueryReply.Builder reply = createReply(query.getFindCursor()).setRequestId(query.getRequestId());
-        env.network().send(peer, Lane.DATA, Envelope.newBuilder().setShardQueryReply(reply).build());
+        env.network()
+                .send(
+                        peer,
+                        Lane.DATA,
+                        Envelope.newBuilder().setShardQueryReply(reply).build());
     }
 
     /** A cursor stays after its use, because a client may repeat a call whose reply it lost. */
@@ -80,7 +86,9 @@ public final class ScanCursors {
         RowCursor cursor = cursors.getAndMoveToLast(handle);
         return cursor == null
                 ? ShardQueryReply.newBuilder().setCode(ResultCode.RESULT_CODE_SNAPSHOT_EXPIRED)
-                : ShardQueryReply.newBuilder().setCode(ResultCode.RESULT_CODE_OK).setNext(cursor);
+                : ShardQueryReply.newBuilder()
+                        .setCode(ResultCode.RESULT_CODE_OK)
+                        .setNext(cursor);
     }
 
     private static long getNodeBits(int node) {

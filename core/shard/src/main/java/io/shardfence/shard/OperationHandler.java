@@ -236,7 +236,8 @@ final class OperationHandler {
         Transaction transaction = Transactions.decodeTransaction(pending.operation());
         if (transaction.hasWatchTime()) {
             guard.admitWatchedWrite(pending, transaction, ownershipTime, onPass);
-        } else if (pending.operation().hasAbandonmentTime() && pending.operation().getConfirmationDelayMs() == 0) {
+        } else if (pending.operation().hasAbandonmentTime()
+                && pending.operation().getConfirmationDelayMs() == 0) {
             guard.admitAbandonedWrite(pending, ownershipTime, onPass);
         } else {
             guard.admitWrite(pending, ownershipTime, onPass);

@@ -49,7 +49,9 @@ final class ScanExecution implements Execution {
         this.pattern = pattern;
         this.cursor = cursor;
         if (!ScannedKeys.hasHandle(cursor)) {
-            setFirstRow(RowCursor.newBuilder().setPosition(ScannedKeys.getFirstPosition(cursor)).build());
+            setFirstRow(RowCursor.newBuilder()
+                    .setPosition(ScannedKeys.getFirstPosition(cursor))
+                    .build());
         }
     }
 

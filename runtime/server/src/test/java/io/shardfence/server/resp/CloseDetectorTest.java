@@ -397,7 +397,8 @@ class CloseDetectorTest {
             int inputBytes,
             boolean isProved) {
         connection.tcpState = new TcpState(true, 0, true, false, 0, 0);
-        assertThat(connection.exchangeBytes("PING\n" + CONTENDED_WRITE.repeat(20))).isNotEqualTo("+PONG\r\n");
+        assertThat(connection.exchangeBytes("PING\n" + CONTENDED_WRITE.repeat(20)))
+                .isNotEqualTo("+PONG\r\n");
         connection.sendBytes(PIPELINE.substring(0, inputBytes));
         keyspace.logicalTime = 1;
 
@@ -405,22 +406,32 @@ class CloseDetectorTest {
         connection.runLoop(2);
 
         assertThat(keyspace.getPendingCount() > 0).isEqualTo(isProved);
-        assertThat(keyspace.abandonmentTime).as("the time from before the probe").isZero();
+        assertThat(keyspace.abandonmentTime)
+                .as("the time from before the probe")
+                .isZero();
     }
 
     @Test
     void mergedOperationsReplyAsSeparateOnesDo() {
         String value = "v".repeat(1_000);
         List<String> templates = List.of(
-                "SET contended #", "SET contended # NX", "SET contended # XX", "SET contended # GET",
-                "SET contended # NX GET", "DEL contended", "GET contended", "GET contended", "EXISTS contended");
+                "SET contended #",
+                "SET contended # NX",
+                "SET contended # XX",
+                "SET contended # GET",
+                "SET contended # NX GET",
+                "DEL contended",
+                "GET contended",
+                "GET contended",
+                "EXISTS contended");
         TestConnection reference = new TestConnection(1, null);
         Random random = new Random(1);
         for (int round = 0; round < 200; round++) {
             StringBuilder commands = new StringBuilder(WRITE.repeat(20));
             StringBuilder expected = new StringBuilder(OK.repeat(20));
             for (int count = random.nextInt(2, 8); count > 0; count--) {
-                String command = templates.get(random.nextInt(templates.size())).replace("#", round + "." + count + value);
+                String command =
+                        templates.get(random.nextInt(templates.size())).replace("#", round + "." + count + value);
                 commands.append(command).append("\n");
                 expected.append(reference.exchangeBytes(command + "\n"));
             }

@@ -1,8 +1,8 @@
 package io.shardfence.server.resp;
 
 import com.google.protobuf.ByteString;
-import io.shardfence.client.DataResult.Status;
 import io.shardfence.client.DataResult;
+import io.shardfence.client.DataResult.Status;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.Transactions;
@@ -136,7 +136,9 @@ final class FakeKeyspace implements Keyspace {
     @Override
     public void findCursor(long handle, Consumer<QueryResult> callback) {
         ShardQueryReply.Builder reply = cursors.containsKey(handle)
-                ? ShardQueryReply.newBuilder().setCode(ResultCode.RESULT_CODE_OK).setNext(cursors.get(handle))
+                ? ShardQueryReply.newBuilder()
+                        .setCode(ResultCode.RESULT_CODE_OK)
+                        .setNext(cursors.get(handle))
                 : ShardQueryReply.newBuilder().setCode(ResultCode.RESULT_CODE_SNAPSHOT_EXPIRED);
         pending.add(() -> callback.accept(new QueryResult(reply.build(), 1, "")));
     }

@@ -1,0 +1,66 @@
+# Cheap proofs of a connection
+
+## Problem
+
+[The proofs](connection-proofs.md) keep a closed pipeline from undoing later writes, and healthy traffic paid for them. A stream that mixes reads and writes of a contended key fell seconds behind ([proof-1](../bugs/proof-1.md)).
+Three connections with 200 `SET`s in flight each, on the same 1,000 keys, reached 0.18 to 0.24 of the throughput of private keys. The protection was not to become narrower.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Prove a connection only after the router has lagged | A prototype was fast, but undid 50 to 150 of 150 writes of a client that gives up after 1 ms. |
+| Suspect a close only if the receive window may have closed | It gives up the backlogs that slow start delays. Not built. |
+| Queue each operation at the leader, in order across retries | It needs a new ordering protocol. A [transaction](watch.md) has that order already. |
+| Take an input that ends at a command's boundary for a live stream | It is only probable, and fails under TLS, whose records end there anyway. Not built. |
+| **Chosen:** the five changes below | |
+
+1. **One transaction for the waiting operations of a key.** Behind a backlog they share one proof. Plain `SET`s are left out: they run concurrently, and a transaction would make them wait for each other.
+2. **An acknowledgment is a proof.** A closed socket answers new data with a reset, so `ProbeRoundTrip` sends withheld bytes and polls `TCP_INFO`. A half-closed socket acknowledges too, so less than a segment of input may arrive meanwhile.
+3. **A first attempt waits at the leader** after a conflict. It used to be refused, and sent again with its value.
+4. **A router withdraws an attempt** that it will not confirm. The later writes of the key used to wait for up to 1.2 s behind it.
+5. **A move affects only its own chunks:** see [the time of an extent](watch.md#the-time-of-an-extent).
+
+## What it took to make the acknowledgment fast
+
+Linux delays the acknowledgment of one small segment by 40 ms, and the old proofs waited for it too. A second small segment makes it acknowledge when the client reads, so probes now go in pairs. That gave a ratio of 0.37 to 0.42, with a p99 of 63 ms.
+Counters showed that about 600 proofs in 4 s took one round trip, and that some 45 others took most of the time:
+
+| Cause | Remedy |
+|---|---|
+| The client had acknowledged all but the last segment | One more probe after 1.5 ms |
+| A whole window completed at once, so nothing was withheld, and the next write had no probe | A client that answers a probe with a command keeps a window. Its last bytes are withheld too. |
+
+Wrong guess: that merging had slowed the streams in `CloseDetectorTest`. The early pair had satisfied the oldest proof, so the newer ones got no probe at the start of their interval.
+
+## Evidence
+
+Loopback on a busy machine, one run each. The streams have a second writer of their key. A round trip was made by a TUN device that delays packets.
+
+| | 0.6.2 | Now |
+|---|---|---|
+| Shared keys, as a ratio of private keys | 0.18 to 0.24 | 0.71 in two runs, with rounds from 0.65 to 0.83 |
+| 150 `SET`s of 20 kB and 150 `GET`s a second, median | 2,264 ms | 16 ms |
+| The same with a stall of 0.4 s | 2,596 ms | 13 ms |
+| 150 `SET XX` of 20 kB a second | 2,074 ms | 10 ms |
+| 50 of those a second at a round trip of 40 ms | 3,019 ms | 521 ms |
+| 20 `SET`s of 100 kB a second | 132 ms | 41 ms |
+
+The goal for the ratio was 0.8. Version 0.5.0, which had no proofs, reached 0.88. A blocking write of 16 KiB or more has no probe, and still waits 10 ms or more after a conflict.
+
+For the protection, a router is paused, a client gives up behind a pipeline of 1 MB, and writes its 50 keys through another router. "With probes" means that the pause begins while bytes are withheld. The cells count undone writes.
+
+| | 0.6.2 | Now |
+|---|---|---|
+| Loopback; a timeout of 2 s, 50 ms or 1 ms; close or half-close; with or without probes | 0 of 150 in all 12 cases | The same |
+| A half-close with probes, if the limit on input is removed | | 43, 127 and 87 of 150 |
+| A close at 40 ms | 6 of 1,050 | 1 of 1,050 |
+| A close at 100 ms | 14 of 1,050 | 12 of 1,050 |
+| A half-close with probes at 10 ms | 137 of 1,500 | 145 of 1,500 |
+| A half-close at 40 ms | 250 of 1,350 | 200 of 1,350 |
+
+The losses over a long round trip are the stated limit of [wire-2](../bugs/wire-2.md), and do not differ beyond the noise.
+
+## Cost
+
+A proof by acknowledgment sends two or three small packets, and reads `TCP_INFO` a few times. The operations of a merged transaction share its failure, and a read among them is `UNAVAILABLE` if it needs a value that a failover has lost.
