@@ -11,7 +11,7 @@
 | The client takes the topology from a server | It drops a topology that the coordinators lack, which it must after a restore of volumes. Servers can also have different versions. |
 | The new coordinators adopt a server's topology | It brings the earlier creation id and nodes that their own log never added, and heartbeats carry no topology. That is a new recovery protocol. |
 
-None was built.
+None was built for 0.6.2. **Fixed in 0.7.0** by the third: [`recover --coordinators`](../decisions/coordinator-recovery.md) replaces the second bootstrap, and takes the topology from the servers. The rest of this file describes 0.6.2.
 
 **What works.** List the missing shards in the file with `weight: 0`, and bootstrap once more. `backup` and `export` then had all 200 rows. With the default weight the backup did too, but `export` failed, because the first map differed. The error and the manual now say so.
 
@@ -27,14 +27,14 @@ None was built.
 
 `locate` and `shard list` show the new coordinators' map, as after any rollback.
 
-**Expected to fail.** `LostCoordinatorsTest.coordinatorKnowsAShardThatTheClusterFileLacks`.
+**Test.** `CoordinatorRecoveryTest.emptyCoordinatorsLearnTheShardsAndServersThatTheirFileLacks`.
 
 ## Emptied servers
 
 A server with an empty directory takes the new coordinators' creation id.
 
 **bootstrap-2.** Its peers have the earlier id, and refuse it. Reads through them, `backup` and `export` had all 200 rows. Admitting it would also admit an old disk into a recreated cluster, which the id exists to prevent.
-Expected to fail: `serverThatIsEmptiedAfterTheBootstrapCatchesUp`.
+After a recovery all servers share one history, so it is an ordinary empty disk: `CoordinatorRecoveryTest.serverThatIsEmptiedAfterTheRecoveryCatchesUp`.
 
 **bootstrap-3.** If a shard of empty servers forms before an old server is heard, the coordinators take the cluster for a new one, and refuse the old servers.
 With three single replicas, all rows were moved to the third. The other two and the coordinator were emptied, and the third started last.

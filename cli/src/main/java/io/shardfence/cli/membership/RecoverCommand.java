@@ -1,5 +1,6 @@
 package io.shardfence.cli.membership;
 
+import io.shardfence.protocol.wire.RecoverCoordinatorsReply;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.cli.query.WaitingGroups;
@@ -28,8 +29,21 @@ public final class RecoverCommand extends ClusterCommand {
     @Option(names = "--node", paramLabel = "NAME", description = "Only this node (default: every node that waits).")
     private @Nullable String nodeName;
 
+    @Option(
+            names = "--coordinators",
+            description = "Instead, rebuild coordinators whose disks are lost or outdated from the shards.")
+    private boolean coordinators;
+
     @Override
     protected int runCommand(AdminClient admin) {
+        if (coordinators) {
+            if (trustDisks || nodeName != null) {
+                throw new IllegalArgumentException("--coordinators takes neither --trust-disks nor --node");
+            }
+            RecoverCoordinatorsReply reply = admin.recoverCoordinators();
+            printResult(reply, () -> CoordinatorRecoveryText.describeRecovery(reply, this::formatCommand));
+            return ExitCodes.OK;
+        }
         ClusterFile file = getClusterFile();
         List<NodeEntry> nodes = nodeName == null ? file.nodes() : List.of(file.getNode(nodeName));
         List<WaitingGroup> groups = WaitingGroups.findGroups(admin, nodes);

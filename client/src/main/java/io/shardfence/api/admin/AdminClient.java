@@ -1,5 +1,7 @@
 package io.shardfence.api.admin;
 
+import io.shardfence.protocol.wire.RecoverCoordinatorsRequest;
+import io.shardfence.protocol.wire.RecoverCoordinatorsReply;
 import com.google.protobuf.Message;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.NodeEntry;
@@ -205,6 +207,13 @@ public final class AdminClient implements AutoCloseable {
                 .runQuery(AdminRequest.newBuilder()
                         .setStepDown(StepDownRequest.newBuilder().setCaller(getUserName())))
                 .getStepDown();
+    }
+
+    /** Rebuilds empty or rolled-back coordinators from the shards, and waits for the end. After a retryable failure, call it again. */
+    public RecoverCoordinatorsReply recoverCoordinators() {
+        return runQuery(AdminRequest.newBuilder()
+                        .setRecoverCoordinators(RecoverCoordinatorsRequest.newBuilder().setCaller(getUserName())))
+                .getRecoverCoordinators();
     }
 
     public StatusReply getStatus() {

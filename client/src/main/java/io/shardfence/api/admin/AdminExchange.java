@@ -43,7 +43,7 @@ record AdminExchange(AdminRequest request) implements Exchange<AdminReply> {
 
     @Override
     public boolean changesState() {
-        return request.hasCommand() || request.hasStepDown();
+        return request.hasCommand() || request.hasStepDown() || request.hasRecoverCoordinators();
     }
 
     @Override

@@ -56,7 +56,7 @@ final class CoordinatorMachine implements StateMachine, LocalReplica {
             OperationRates operationRates,
             RequestRouter router,
             Bootstrap bootstrap,
-            Consumer<Topology> topologyListener) {}
+            Consumer<ClusterState> topologyListener) {}
 
     CoordinatorMachine(Host host, KeyValueStore store, Replica replica) {
         this.host = host;
@@ -69,12 +69,20 @@ final class CoordinatorMachine implements StateMachine, LocalReplica {
     @Override
     public void apply(long index, long term, ByteString command, @Nullable Object context) {
         CoordinatorEntry entry = Protos.parse(CoordinatorEntry.parser(), command);
+        CoordinatorAction first = entry.getActions(0);
         if (state == null) {
             state = ClusterState.create(
                     store,
                     host.rules(),
                     host.env().tracer(),
-                    entry.getActions(0).getInitialize());
+                    first.hasRecoveryStep() ? first.getRecoveryStep().getBegin().getSpec() : first.getInitialize());
+        }
+        if (first.hasRecoveryStep()) {
+            if (!first.getRecoveryStep().hasMapPart()) {
+                // The leader's parts refer to the state that the step replaces.
+                close();
+            }
+            state = state.recovery.prepareState(first.getRecoveryStep());
         }
         state.decisions.beginEntry(index, term, replica.getAppliedLeadershipId());
         for (int ordinal = 0; ordinal < entry.getActionsCount(); ordinal++) {
@@ -176,7 +184,7 @@ final class CoordinatorMachine implements StateMachine, LocalReplica {
             host.env().version().activateVersion(Topologies.getClusterVersion(state.getTopology()));
             topologyVersion = state.getTopology().getVersion();
             host.reports().setChunkCount(state.getTopology().getChunkCount());
-            host.topologyListener().accept(state.getTopology());
+            host.topologyListener().accept(state);
             replica.setTargetMembers(Membership.getMembers(state.getTopology(), NodeRole.NODE_ROLE_COORDINATOR), 0);
         }
     }

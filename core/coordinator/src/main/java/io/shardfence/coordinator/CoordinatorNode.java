@@ -1,4 +1,6 @@
 package io.shardfence.coordinator;
+import io.shardfence.coordinator.recovery.RecoveryDriver;
+import io.shardfence.protocol.Verification;
 
 import io.shardfence.coordinator.context.OperationRates;
 import io.shardfence.coordinator.leader.Leader;
@@ -66,6 +68,7 @@ public final class CoordinatorNode implements Endpoint {
     private final ClusterSpec spec;
     private final boolean foundsGroup;
     private final Bootstrap bootstrap;
+    private final CoordinatorRecovery recovery;
     private final Verification verification;
     private final ShardReports reports;
     private final NodeLiveness liveness;
@@ -81,6 +84,9 @@ public final class CoordinatorNode implements Endpoint {
     private final Set<CoordinatorIdentity> unmatchedCoordinators = new LinkedHashSet<>();
 
     private Topology topology;
+    /** Those that a recovery has found on the servers. */
+    private List<NodeInfo> surveyedNodes = List.of();
+
     private Consumer<Topology> topologyListener = changed -> {};
     private @Nullable LocalReplica machine;
 
@@ -106,15 +112,11 @@ public final class CoordinatorNode implements Endpoint {
         inbox = new ServerInbox(env.scheduler(), new InboxHandler());
         liveness = new NodeLiveness(env.scheduler());
         prober = new HealthProber(env, reports, this::getTopology, this::getRaftHost);
-        router = new RequestRouter(
-                env,
-                liveness,
-                () -> Objects.requireNonNull(machine),
-                this::getTopology,
-                history,
-                bootstrap::explainWait);
+        recovery = new CoordinatorRecovery(
+                new RecoveryDriver.Host(env, rules, spec, this::setSurveyedNodes), history, bootstrap, () -> machine, this::foundGroup);
+        router = new RequestRouter(env, liveness, () -> Objects.requireNonNull(machine), this::getTopology, history, bootstrap::explainWait, recovery::pollRequest);
         CoordinatorMachine.Host host = new CoordinatorMachine.Host(
-                env, rules, spec, reports, liveness, prober, operationRates, router, bootstrap, this::setTopology);
+                env, rules, spec, reports, liveness, prober, operationRates, router, bootstrap, this::followState);
         raftHost = new RaftHost(
                 env,
                 logStore,
@@ -229,6 +231,7 @@ public final class CoordinatorNode implements Endpoint {
                         message.getHealthProbeReply().getRoundId(),
                         message.getHealthProbeReply().getHealth());
             case TOKEN_REDEMPTION -> onTokenRedemption(peer, message.getTokenRedemption());
+            case RECOVERY -> recovery.onMessage(peer, message.getRecovery());
             case RELAY -> onRelay(peer, message.getRelay());
             default -> {}
         }
@@ -384,9 +387,18 @@ public final class CoordinatorNode implements Endpoint {
         return Membership.getMembers(spec.getTopology(), NodeRole.NODE_ROLE_COORDINATOR);
     }
 
+    private void foundGroup() {
+        raftHost.bootstrapGroup(Groups.COORDINATOR, listFounders());
+    }
+
+    private void setSurveyedNodes(List<NodeInfo> nodes) {
+        surveyedNodes = nodes;
+        updateNodes();
+    }
+
     private void advanceBootstrap() {
         if (foundsGroup && bootstrap.canFoundGroup()) {
-            raftHost.bootstrapGroup(Groups.COORDINATOR, listFounders());
+            foundGroup();
         }
         if (machine instanceof CoordinatorMachine opened) {
             opened.proposeInitialization();
@@ -395,6 +407,7 @@ public final class CoordinatorNode implements Endpoint {
 
     private void runTick() {
         advanceBootstrap();
+        recovery.onTick();
         Leader leader = getLeader();
         ClusterState state = machine == null ? null : machine.getState();
         if (leader != null) {
@@ -447,8 +460,12 @@ public final class CoordinatorNode implements Endpoint {
         }
     }
 
-    private void setTopology(Topology applied) {
+    /** Runs when {@code state} has a new topology. */
+    private void followState(ClusterState state) {
+        Topology applied = state.getTopology();
         joinLeadersHistory();
+        recovery.followHistory(state);
+        surveyedNodes = List.of();
         history.joinHistoryOf(applied);
         raftHost.setJoinId(applied.getJoinIdsOrDefault(env.nodeId(), 0));
         topology = applied;
@@ -463,6 +480,7 @@ public final class CoordinatorNode implements Endpoint {
         spec.getTopology().getNodesList().stream()
                 .filter(node -> node.getRole() == NodeRole.NODE_ROLE_COORDINATOR)
                 .forEach(node -> nodes.putIfAbsent(node.getId(), node));
+        surveyedNodes.forEach(node -> nodes.putIfAbsent(node.getId(), node));
         env.network().setNodes(List.copyOf(nodes.values()));
         liveness.setNodes(topology.getNodesList());
         links.setTopology(topology);

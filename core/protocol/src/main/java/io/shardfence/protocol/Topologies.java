@@ -97,6 +97,21 @@ public final class Topologies {
                 .addAllTargetReplicas(replicas);
     }
 
+    /** Doubles the chunk count, and the bounds of the initial chunks with it. */
+    public static void splitChunks(Topology.Builder topology) {
+        topology.setChunkCount(2 * topology.getChunkCount()).setSplitCount(topology.getSplitCount() + 1);
+        topology.getShardsBuilderList()
+                .forEach(shard -> shard.setInitialChunks(ChunkSpace.scaleRange(shard.getInitialChunks(), 2)));
+    }
+
+    /** The join ids also name the nodes that have left, unless those were founders. */
+    public static int getMaxNodeId(Topology topology) {
+        return Stream.concat(
+                        topology.getNodesList().stream().map(NodeInfo::getId),
+                        topology.getJoinIdsMap().keySet().stream())
+                .reduce(0, Math::max);
+    }
+
     /** During a change the replicas are the targets and the nodes that they replace. */
     public static boolean isChangingReplicas(ShardInfo shard) {
         return shard.getReplicasCount() != shard.getTargetReplicasCount();

@@ -65,12 +65,7 @@ public final class Verification {
 
     public void setTopology(Topology current) {
         topology = current;
-        // The join ids also name the nodes that have left.
-        maxNodeId = IntStream.concat(
-                        current.getNodesList().stream().mapToInt(NodeInfo::getId),
-                        current.getJoinIdsMap().keySet().stream().mapToInt(Integer::intValue))
-                .max()
-                .orElse(0);
+        maxNodeId = Topologies.getMaxNodeId(current);
         history.setJoinId(current.getJoinIdsOrDefault(env.nodeId(), 0));
     }
 
@@ -111,8 +106,9 @@ public final class Verification {
                 yield false;
             }
             // These are of clients and routers, which need no membership.
-            case DATA_REQUEST, DATA_REPLY, DATA_RELAY, ADMIN_REQUEST, ADMIN_REPLY, SHARD_QUERY, SHARD_QUERY_REPLY ->
-                true;
+            case DATA_REQUEST, DATA_REPLY, DATA_RELAY, ADMIN_REQUEST, ADMIN_REPLY, SHARD_QUERY, SHARD_QUERY_REPLY -> true;
+            // Empty coordinators are in no topology yet.
+            case RECOVERY -> peer > 0;
             default -> admitsPeer(peer);
         };
     }

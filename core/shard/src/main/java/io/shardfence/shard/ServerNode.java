@@ -72,6 +72,7 @@ public final class ServerNode implements Endpoint {
 
     private final NodeHistory history;
     private final Verification verification;
+    private final RecoveryResponder recoveryResponder;
     private final ServerContext server;
     private final TransferControl transferControl;
     private final HostedShards shards;
@@ -120,6 +121,7 @@ public final class ServerNode implements Endpoint {
         leaderWatches = new LeaderWatches(server.replies());
         transferControl = new TransferControl(server);
         shards = new HostedShards(server);
+        recoveryResponder = new RecoveryResponder(server, shards, history, raftHost.getShutdownTokens());
         stateStore.setCorruptionListener(range -> shards.onCorruption(range, raftHost));
         replicaSizes = new ReplicaSizes(server);
         retainedShards = new RetainedShards(server, raftHost);
@@ -254,8 +256,9 @@ public final class ServerNode implements Endpoint {
             case SHARD_QUERY -> onQuery(peer, message.getShardQuery());
             case COORDINATOR_HEARTBEAT -> {
                 coordinatorLinks.onDirectHeartbeat(peer, message.getCoordinatorHeartbeat());
-                onCoordinatorHeartbeat(message.getCoordinatorHeartbeat());
+                onCoordinatorHeartbeat(peer, message.getCoordinatorHeartbeat());
             }
+            case RECOVERY -> recoveryResponder.onMessage(peer, message.getRecovery());
             case HEALTH_PROBE -> onHealthProbe(peer, message.getHealthProbe());
             case TOKEN_REDEMPTION -> onTokenRedemption(peer, message.getTokenRedemption());
             case FORMATION_PERMIT -> raftHost.onFormationPermit(message.getFormationPermit());
@@ -273,6 +276,7 @@ public final class ServerNode implements Endpoint {
             // As a client does, so that the router of an empty server gets answers from one history only.
             history.joinHistory(status.getHistory());
         }
+        recoveryResponder.onHistoryStatus(status);
         verification.onHistoryStatus(peer, status);
     }
 
@@ -407,7 +411,7 @@ public final class ServerNode implements Endpoint {
             return;
         }
         if (relay.getMessage().hasCoordinatorHeartbeat()) {
-            onCoordinatorHeartbeat(relay.getMessage().getCoordinatorHeartbeat());
+            onCoordinatorHeartbeat(relay.getSource(), relay.getMessage().getCoordinatorHeartbeat());
         } else {
             dispatchMessage(relay.getSource(), relay.getMessage());
         }
@@ -421,9 +425,10 @@ public final class ServerNode implements Endpoint {
                         peer, Lane.CONTROL, Envelope.newBuilder().setHealthProbeReply(reply.setHealth(health))));
     }
 
-    private void onCoordinatorHeartbeat(CoordinatorHeartbeat heartbeat) {
+    private void onCoordinatorHeartbeat(int coordinator, CoordinatorHeartbeat heartbeat) {
         coordinatorHeartbeatTimeMs = server.getNowMs();
         if (heartbeat.getFromLeader()) {
+            recoveryResponder.onLeaderHeartbeat(coordinator);
             server.copyScheduler().onCoordinatorContact();
         }
         if (heartbeat.hasServerBytesPerSecond()) {

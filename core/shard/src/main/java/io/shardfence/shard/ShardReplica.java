@@ -1,5 +1,9 @@
 package io.shardfence.shard;
 
+import io.shardfence.shard.state.HistoryFencing;
+import io.shardfence.protocol.wire.RecoveryMessage;
+import io.shardfence.protocol.wire.HistoryFence;
+import io.shardfence.protocol.Recoveries;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.env.KeyValueStore;
@@ -135,6 +139,7 @@ final class ShardReplica implements StateMachine {
             case REWIND -> incomingCopies.applyRewind(index, entry.getRewind());
             case FAILED_COPY_ID -> incomingCopies.applyFailure(entry.getFailedCopyId());
             case MEASURED_CHUNKS -> ChunkMeasurement.applyResults(state, entry.getMeasuredChunks());
+            case FENCE_HISTORY -> HistoryFencing.applyFence(state, entry.getFenceHistory());
             case REDEEM_TOKEN -> state.redeemToken(entry.getRedeemToken());
             case SCRUB_STEP, SCRUB_RESULT, EXPORT_STEP -> true;
             case ACTION_NOT_SET ->
@@ -225,6 +230,18 @@ final class ShardReplica implements StateMachine {
                 && proposals.proposeEntry(ShardEntry.newBuilder().setDirective(directive), Proposals.Listener.NONE)) {
             lastProposedDirective = directive;
         }
+    }
+
+    /** The inventory is read when the entry is applied, so it follows every directive of the former coordinators that can still apply. */
+    void onHistoryFence(int coordinator, HistoryFence fence) {
+        proposals.proposeEntry(ShardEntry.newBuilder().setFenceHistory(fence), new Proposals.Listener() {
+            @Override
+            public void onEntryApplied(boolean accepted) {
+                RecoveryMessage.Builder reply =
+                        RecoveryMessage.newBuilder().setInventory(HistoryFencing.createInventory(state));
+                server.env().network().send(coordinator, Lane.BULK, Recoveries.createEnvelope(reply));
+            }
+        });
     }
 
     /** Tells {@code coordinator} whether its start is the first with that shutdown token, once that is committed. */

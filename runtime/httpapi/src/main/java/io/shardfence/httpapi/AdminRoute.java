@@ -32,7 +32,7 @@ public record AdminRoute(String method, PathTemplate path, List<String> fieldPat
     }
 
     public boolean changesState() {
-        return fieldPath.get(0).equals("command") || fieldPath.get(0).equals("step_down");
+        return List.of("command", "step_down", "recover_coordinators").contains(fieldPath.get(0));
     }
 
     public Descriptor getRequestType() {

@@ -34,6 +34,7 @@ public final class AdminRoutes {
             createRoute("POST", "/v1/upgrade/finalize", "command.finalize_upgrade", "id"),
             createRoute("GET", "/v1/upgrade", "upgrade"),
             createRoute("POST", "/v1/step-down", "step_down"),
+            createRoute("POST", "/v1/recover/coordinators", "recover_coordinators"),
             createRoute("POST", "/v1/plan", "plan.reshard", "range", "to"),
             createRoute("POST", "/v1/plan", "plan.drain", "shard"),
             createRoute("POST", "/v1/nodes/plan", "node_plan"),

@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.context;
 
+import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.wire.Blocker;
@@ -40,8 +41,7 @@ public record WitnessProgress(LeaderContext context) {
         for (int shard : getShards()) {
             acceptedCount += hasAccepted(shard, timeUs) ? 1 : 0;
         }
-        return acceptedCount >= Groups.getQuorumSize(getShards().size())
-                || context.state().isRolledBack();
+        return context.rules().isWitnessQuorum(acceptedCount, getShards().size()) && !context.state().isRolledBack();
     }
 
     /** Returns {@code hold} as an operator may see it. */
@@ -53,6 +53,9 @@ public record WitnessProgress(LeaderContext context) {
 
     /** Says which shards {@link #isWitnessed} waits for. */
     public String explainWait(long timeUs) {
+        if (context.state().isRolledBack()) {
+            return ClusterState.ROLLBACK_REASON;
+        }
         return "waiting for a majority of the witness shards " + getShards() + ", of which " + listMissingShards(timeUs)
                 + " have not logged the coordinators' latest decision";
     }

@@ -213,8 +213,7 @@ final class CommandHandler {
     private void onLogged(AdminCall call, CommandReply reply) {
         Command command = call.getRequest().getCommand();
         if (!call.isAnswered()
-                && (WitnessProgress.needsWitnesses(command, reply.getOutcome()) || isDraining(reply))
-                && !context.state().isRolledBack()) {
+                && (WitnessProgress.needsWitnesses(command, reply.getOutcome()) || isDraining(reply))) {
             unwitnessedCalls.put(
                     call, new WitnessWait(reply.getReplayed(), context.state().getTimeUs()));
         } else {
@@ -263,10 +262,8 @@ final class CommandHandler {
         boolean waits = switch (command.getKindCase()) {
             case STOP -> command.getStop().getWaitCleanup() && reply.getSafeToSnapshot();
             case ABORT -> command.getAbort().getWaitCleanup();
-            // After a rollback no list is sent. The shards keep their row version, which only enlarges the next backup.
             case RECORD_BACKUP ->
-                command.getRecordBackup().getEvent() == BackupEvent.BACKUP_EVENT_BEGIN
-                        && !context.state().isRolledBack();
+                command.getRecordBackup().getEvent() == BackupEvent.BACKUP_EVENT_BEGIN;
             case BEGIN_RESTORE, FINISH_RESTORE, ABANDON_RESTORE, FINALIZE_UPGRADE -> true;
             default -> false;
         };

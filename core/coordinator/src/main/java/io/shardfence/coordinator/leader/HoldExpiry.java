@@ -32,6 +32,9 @@ final class HoldExpiry {
     }
 
     void onTick() {
+        if (context.state().isRolledBack()) {
+            return;
+        }
         startTimesMs.keySet().removeIf(stopId -> !context.state().holds.hasHold(stopId));
         long nowMs = context.getNowMs();
         List<HoldAge> unloggedAges = new ArrayList<>();

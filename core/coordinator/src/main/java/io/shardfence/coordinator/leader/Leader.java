@@ -1,4 +1,8 @@
 package io.shardfence.coordinator.leader;
+import io.shardfence.protocol.wire.ShardStatus;
+import io.shardfence.protocol.wire.ShardInfo;
+import io.shardfence.protocol.Groups;
+import java.util.List;
 
 import io.shardfence.coordinator.balance.Balancer;
 import io.shardfence.coordinator.balance.ChunkRepair;
@@ -208,6 +212,15 @@ public final class Leader implements StateListener {
         return context.getWitnesses().isWitnessed(lastDecisionTimeUs);
     }
 
+    /** Returns the formed shards that have not accepted a directive of this leadership. Any of them may yet show a rollback. */
+    public List<Integer> listUnconfirmedShards() {
+        return context.state().getTopology().getShardsList().stream()
+                .filter(shard -> shard.getStatus() != ShardStatus.SHARD_STATUS_FORMING)
+                .map(ShardInfo::getId)
+                .filter(shard -> context.reports().getReport(shard).getLeadershipId() != context.leadershipId())
+                .toList();
+    }
+
     /** Takes a valid command or query. Returns false if it must be offered again later. */
     public boolean submitCall(AdminCall call) {
         AdminRequest request = call.getRequest();
@@ -313,9 +326,9 @@ public final class Leader implements StateListener {
         }
     }
 
-    /** A group that is too small refuses every token, because with its old disk it would grant a used one again. */
+    /** A group that is too small or has lost entries refuses every token, because it could grant a used one again. */
     public void redeemToken(int node, TokenRedemption request) {
-        if (!CoordinatorTokens.canGrantTokens(context.replica().getVoters().size())) {
+        if (!CoordinatorTokens.canGrantTokens(context.replica().getVoters().size()) || context.state().isRolledBack()) {
             sendTokenReply(node, request, false);
         } else if (proposedRedemptions.add(request)) {
             proposer.submitAction(CoordinatorAction.newBuilder().setRedeemToken(request), result -> {

@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.move;
 
+import io.shardfence.protocol.wire.RestoreRecord;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.state.Copy;
 import io.shardfence.protocol.ChunkSpace;
@@ -37,6 +38,12 @@ final class Directives {
                 .setInitialChunks(topology.getShards(shard).getInitialChunks());
         if (context.state().backups.getRowVersioning().getVersion() > 0) {
             directive.setRowVersioning(context.state().backups.getRowVersioning());
+        }
+        RestoreRecord restore = context.state().restores.getRecord();
+        if (Restores.isUnfinished(restore)) {
+            directive.setRestore(restore);
+        } else if (restore.getVersion() > 0) {
+            directive.getRestoreBuilder().setVersion(restore.getVersion()).setState(restore.getState());
         }
         copies.forEach(tracked -> directive.addCopies(createCopyDirective(tracked, shard)));
         return directive.build();

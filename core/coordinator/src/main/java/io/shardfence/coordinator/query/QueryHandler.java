@@ -56,7 +56,10 @@ public record QueryHandler(LeaderContext context, StatusQueries status, JobQueri
             case TOP_CHUNKS ->
                 () -> reply.setTopChunks(new ChunkQueries(context).listTopChunks(request.getTopChunks()));
             case HISTORY -> listHistory(request.getHistory());
-            case MAP -> () -> reply.setMap(listChunks(request.getMap()));
+            case MAP ->
+                () -> state.recovery.isUnfinished()
+                        ? reply.setError(Outcomes.createRetryable(ClusterState.ROLLBACK_REASON))
+                        : reply.setMap(listChunks(request.getMap()));
             case OUTCOME -> () -> findOutcome(request.getOutcome().getId());
             case AUDIT -> listRecords(request.getAudit(), this::listCommands);
             case RULES ->
@@ -64,7 +67,7 @@ public record QueryHandler(LeaderContext context, StatusQueries status, JobQueri
             case TIMELINE ->
                 () -> reply.setTimeline(TimelineReply.newBuilder().addAllEvents(state.timeline.getEvents()));
             case TOPOLOGY -> () -> reply.setTopology(state.getTopology()).setMapVersion(state.getMapVersion());
-            case COMMAND, STEP_DOWN, ROUTE_PAGE, CLUSTER_HEALTH, CAN_RESTART, CAN_RESTART_DOMAIN, KIND_NOT_SET ->
+            case COMMAND, STEP_DOWN, RECOVER_COORDINATORS, ROUTE_PAGE, CLUSTER_HEALTH, CAN_RESTART, CAN_RESTART_DOMAIN, KIND_NOT_SET ->
                 throw new IllegalArgumentException(request.getKindCase() + " is not a query of the leader's state");
         };
     }

@@ -21,6 +21,9 @@ final class ReplicaQueries {
         if (request.hasTopology()) {
             return isKnown(request, state.getTopology()) ? reply : reply.setTopology(state.getTopology());
         }
+        if (state.recovery.isUnfinished()) {
+            return reply.setError(Outcomes.createRetryable(ClusterState.ROLLBACK_REASON));
+        }
         ChunkRange chunks = request.getRoutePage().getChunks();
         int chunkCount = state.map.getSpace().chunkCount();
         RoutePage.Builder page =

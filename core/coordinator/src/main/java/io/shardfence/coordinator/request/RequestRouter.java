@@ -1,4 +1,8 @@
 package io.shardfence.coordinator.request;
+import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.RecoverCoordinatorsRequest;
+import java.util.function.Function;
+import java.util.Optional;
 
 import io.shardfence.coordinator.context.AdminCall;
 import io.shardfence.coordinator.context.QueryTask;
@@ -53,6 +57,7 @@ public final class RequestRouter {
     private final Environment env;
     private final NodeHistory history;
     private final Supplier<Optional<String>> bootstrapWait;
+    private final Function<RecoverCoordinatorsRequest, AdminReply.Builder> recovery;
     private final NodeLiveness liveness;
     private final Supplier<LocalReplica> local;
     private final Supplier<Topology> topology;
@@ -76,6 +81,10 @@ public final class RequestRouter {
         /** The local leader that has taken the call. */
         @Nullable
         Leader handler;
+
+        /** What a recovery on this node last waited for. */
+        @Nullable
+        Outcome recoveryWait;
 
         int forwardedNode;
         long forwardedTerm;
@@ -150,9 +159,9 @@ public final class RequestRouter {
             NodeLiveness liveness,
             Supplier<LocalReplica> local,
             Supplier<Topology> topology,
-            NodeHistory history,
-            Supplier<Optional<String>> bootstrapWait) {
-        this.bootstrapWait = bootstrapWait;
+            NodeHistory history, Supplier<Optional<String>> bootstrapWait, Function<RecoverCoordinatorsRequest, AdminReply.Builder> recovery) {
+        this.recovery = recovery;
+this.bootstrapWait = bootstrapWait;
         this.history = history;
         this.env = env;
         this.liveness = liveness;
@@ -228,6 +237,11 @@ public final class RequestRouter {
         Replica replica = local.get().getReplica();
         Leader leader = local.get().getLeader();
         int leaderNode = replica.getLeader();
+        call.recoveryWait = null;
+        if (call.request.hasRecoverCoordinators() && !call.isAnswered() && (leaderNode == 0 || leaderNode == env.nodeId())) {
+            pollRecovery(call);
+            return;
+        }
         if (leaderNode == 0 || call.isAnswered()) {
             return;
         }
@@ -242,6 +256,16 @@ public final class RequestRouter {
             } else if (leader.submitCall(call)) {
                 call.handler = leader;
             }
+        }
+    }
+
+    /** A recovery needs no {@link Leader}, which empty coordinators lack. */
+    private void pollRecovery(PendingCall call) {
+        AdminReply.Builder reply = recovery.apply(call.request.getRecoverCoordinators());
+        if (reply.getError().getStatus() == OutcomeStatus.OUTCOME_STATUS_RETRYABLE) {
+            call.recoveryWait = reply.getError();
+        } else {
+            call.reply(reply);
         }
     }
 
@@ -307,7 +331,7 @@ public final class RequestRouter {
     private void expireCall(PendingCall call) {
         env.tracer().hitProbe(CoordinatorProbe.REQUEST_TIMED_OUT);
         Leader leader = local.get().getLeader();
-        Outcome blocked = leader == null ? null : leader.abandonCall(call);
+        Outcome blocked = leader == null || call.recoveryWait != null ? call.recoveryWait : leader.abandonCall(call);
         call.reply(createRefusal(call.request, blocked != null ? blocked : Outcomes.createRetryable(explainTimeout())));
     }
 

@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.state;
 
+import com.google.protobuf.ByteString;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.wire.ChunkRange;
@@ -16,7 +17,7 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** The owner of every chunk. Until a split, only the pages that differ from the initial ranges are stored. */
 public final class ChunkMap {
-    private static final int PAGE_CHUNK_COUNT = 1024;
+    public static final int PAGE_CHUNK_COUNT = 1024;
 
     private final KeyValueStore store;
 
@@ -159,6 +160,20 @@ public final class ChunkMap {
             store.put(StoreKeys.MAP_PAGE.createKey(page), bytes.array());
         });
         dirtyPages.clear();
+    }
+
+    /** Writes {@code owners}, from the page that begins at {@code firstChunk} on, for a map that is opened later. */
+    static void storeOwners(KeyValueStore store, int firstChunk, ByteString owners) {
+        int pageBytes = PAGE_CHUNK_COUNT * Short.BYTES;
+        for (int offset = 0; offset < owners.size(); offset += pageBytes) {
+            store.put(
+                    StoreKeys.MAP_PAGE.createKey(firstChunk / PAGE_CHUNK_COUNT + offset / pageBytes),
+                    owners.substring(offset, Math.min(owners.size(), offset + pageBytes)).toByteArray());
+        }
+    }
+
+    static void deleteOwners(KeyValueStore store) {
+        store.deleteRange(StoreKeys.MAP_PAGE.createKey(0), StoreKeys.MAP_PAGE.createEndKey());
     }
 
     private void indexOwners() {

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 /** The coordinator's replicated state. Only {@link #applyAction} changes it, and it is the same on every replica. */
 public final class ClusterState implements CoordinatorView {
     public static final String ROLLBACK_REASON =
-            "the coordinator has lost committed entries that shards have acted on, so no chunk will move again; back up this cluster and restore it into a new one";
+            "the coordinators have lost entries that shards have acted on, so no chunk moves and no stop is acknowledged until `shardfence recover --coordinators` has finished";
 
     private static final int FORMAT_VERSION = 1;
     private static final long DEFAULT_REPAIR_TIMEOUT_MS = 60_000;
@@ -59,6 +59,7 @@ public final class ClusterState implements CoordinatorView {
     public final Timeline timeline;
     public final DecisionHistory decisions;
     public final DiscardedCoordinators discardedCoordinators;
+    public final RecoveryActions recovery;
     final MoveActions moves;
     final JobActions jobActions;
     private final StateContext context;
@@ -100,6 +101,7 @@ public final class ClusterState implements CoordinatorView {
         jobActions = new JobActions(this, context);
         nodes = new NodeActions(this, context);
         splits = new SplitActions(this, context);
+        recovery = new RecoveryActions(this, context, checkpoint);
         discardedCoordinators = new DiscardedCoordinators(this, checkpoint);
     }
 
@@ -135,7 +137,17 @@ public final class ClusterState implements CoordinatorView {
         return new ClusterState(new StateContext(store, rules, tracer), checkpoint);
     }
 
+    /** Returns the state of {@code checkpoint} on the same store. This instance must not be used afterwards. */
+    ClusterState reopen(CoordinatorCheckpoint.Builder checkpoint) {
+        return new ClusterState(new StateContext(context.store, context.rules, context.tracer), checkpoint.build());
+    }
+
     public void saveCheckpoint() {
+        map.saveDirtyPages();
+        context.store.put(StoreKeys.CHECKPOINT.createKey(), createCheckpoint().build().toByteArray());
+    }
+
+    CoordinatorCheckpoint.Builder createCheckpoint() {
         CoordinatorCheckpoint.Builder checkpoint = CoordinatorCheckpoint.newBuilder()
                 .setFormatVersion(FORMAT_VERSION)
                 .setClusterId(clusterId)
@@ -158,8 +170,7 @@ public final class ClusterState implements CoordinatorView {
         jobs.saveCheckpoint(checkpoint);
         holds.saveCheckpoint(checkpoint);
         backups.saveCheckpoint(checkpoint);
-        map.saveDirtyPages();
-        context.store.put(StoreKeys.CHECKPOINT.createKey(), checkpoint.build().toByteArray());
+        return recovery.getRecord().hasHistory() ? checkpoint.setRecovery(recovery.getRecord()) : checkpoint;
     }
 
     public void setListener(StateListener listener) {
@@ -268,6 +279,7 @@ public final class ClusterState implements CoordinatorView {
             case RECORD_STALL -> ActionResult.of(moves.recordStall(action.getRecordStall()));
             case UPDATE_TOPOLOGY ->
                 ActionResult.of(nodes.updateTopology(action.getUpdateTopology(), action.getSilentServersList()));
+            case RECOVERY_STEP -> ActionResult.of(recovery.applyStep(action.getRecoveryStep()));
             case MARK_ROLLBACK -> ActionResult.of(markRollback(action.getMarkRollback()));
             // Skipping it would make this replica diverge from the newer one that logged it.
             case KIND_NOT_SET ->
@@ -327,7 +339,11 @@ public final class ClusterState implements CoordinatorView {
         return !decision.equals(getTopology().getPlacementDecision()) && !decisions.contains(decision);
     }
 
-    /** Returns whether this state is known to be older than what shards have acted on. That is permanent. */
+    boolean isInitialized() {
+        return initialized;
+    }
+
+    /** Returns whether this state is known to be older than what shards have acted on. Only a finished recovery ends that. */
     public boolean isRolledBack() {
         return rolledBack;
     }

@@ -198,7 +198,8 @@ public final class CommandActions {
 
     /** Returns the outcome, or null if the command now drains. */
     private @Nullable Outcome runCommand(Command command, CoordinatorAction action) {
-        if (state.isRolledBack() && !KINDS_AFTER_ROLLBACK.contains(command.getKindCase())) {
+        // Releases up to 0.6.2 accepted stops and starts after a rollback, and their entries lack `is_decision`.
+        if (state.isRolledBack() && (action.getIsDecision() || !KINDS_AFTER_ROLLBACK.contains(command.getKindCase()))) {
             return Outcomes.createRejected(ClusterState.ROLLBACK_REASON);
         }
         return switch (command.getKindCase()) {

@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.state;
 
+import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.Receipt;
 import java.util.function.Consumer;
@@ -53,6 +54,11 @@ public class CoordinatorRules {
     /** A move closes, and stops blocking drains, when both shards have applied it. Race: ack-before-apply. */
     public boolean canCloseMove(boolean hasDonorApplied, boolean hasRecipientApplied) {
         return hasDonorApplied && hasRecipientApplied;
+    }
+
+    /** Any two such sets of witness shards share one. Races: stop-is-not-witnessed, leader-moves-before-witnesses. */
+    public boolean isWitnessQuorum(int acceptedCount, int witnessCount) {
+        return acceptedCount >= Groups.getQuorumSize(witnessCount);
     }
 
     /** A command whose id is recorded changes nothing. Race: retry-runs-twice. */

@@ -125,11 +125,8 @@ public final class Membership {
     }
 
     void splitChunks() {
-        Topology.Builder next = topology.toBuilder()
-                .setChunkCount(2 * topology.getChunkCount())
-                .setSplitCount(topology.getSplitCount() + 1);
-        next.getShardsBuilderList()
-                .forEach(shard -> shard.setInitialChunks(ChunkSpace.scaleRange(shard.getInitialChunks(), 2)));
+        Topology.Builder next = topology.toBuilder();
+        Topologies.splitChunks(next);
         publishTopology(next);
     }
 

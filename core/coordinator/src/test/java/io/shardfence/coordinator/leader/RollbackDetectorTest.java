@@ -33,7 +33,7 @@ class RollbackDetectorTest {
     /** The term after the rollback is above, equal to and below the shards' fences. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 3})
-    void coordinatorsOnOldDisksStopMovingForGoodAndSaySo(int lostTermCount) {
+    void coordinatorsOnOldDisksStopMovingAndAcknowledgeNoStop(int lostTermCount) {
         cluster.releaseInitialHold();
         Map<Integer, FakeDisk> oldDisks = cluster.copyDisks();
         cluster.waitUntilBalanced();
@@ -52,7 +52,7 @@ class RollbackDetectorTest {
         Command addition = Commands.createNodeChange(
                 "add", ChangeNodeCommand.newBuilder().setNode(Specs.createNode(99, NodeRole.NODE_ROLE_SERVER)));
         assertThat(cluster.runCommand(addition).getOutcome().getReason()).isEqualTo(ClusterState.ROLLBACK_REASON);
-        cluster.runSuccessfully(Commands.createStop("backup"));
+        assertThat(cluster.runCommand(Commands.createStop("backup")).getOutcome().getReason()).isEqualTo(ClusterState.ROLLBACK_REASON);
     }
 
     /** Volume snapshots under a hold, with the coordinators' first. */
@@ -183,11 +183,6 @@ class RollbackDetectorTest {
 
         assertThat(cluster.shards.getList(0)).isEqualTo(fence);
         assertThat(cluster.getStatus().getIdleReason()).isEqualTo(ClusterState.ROLLBACK_REASON);
-        cluster.runSuccessfully(Command.newBuilder()
-                .setId("begin")
-                .setRecordBackup(
-                        RecordBackupCommand.newBuilder().setBackup("backup").setEvent(BackupEvent.BACKUP_EVENT_BEGIN))
-                .build());
     }
 
     @Test

@@ -376,6 +376,11 @@ public final class ShardState {
         byteCount += byteChange;
     }
 
+    void replaceFence(Directive replacement) {
+        markCheckpointChanged();
+        fence = replacement;
+    }
+
     void raiseFence(Directive directive) {
         markCheckpointChanged();
         if (!isInitialized()) {

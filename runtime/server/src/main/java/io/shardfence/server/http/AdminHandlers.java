@@ -70,6 +70,10 @@ record AdminHandlers(ClusterClient client, Supplier<List<WaitingGroup>> waitingG
             return request.toBuilder()
                     .setStepDown(request.getStepDown().toBuilder().setCaller(caller))
                     .build();
+        } else if (request.hasRecoverCoordinators()) {
+            AdminRequest.Builder stamped = request.toBuilder();
+            stamped.getRecoverCoordinatorsBuilder().setCaller(formatCaller(request.getRecoverCoordinators().getCaller(), clientHost));
+            return stamped.build();
         } else if (!request.hasCommand()) {
             return request;
         }

@@ -1,0 +1,25 @@
+package io.shardfence.cli.membership;
+
+import io.shardfence.cli.support.HoldText;
+import io.shardfence.cli.support.Text;
+import io.shardfence.protocol.Restores;
+import io.shardfence.protocol.wire.RecoverCoordinatorsReply;
+import java.util.function.UnaryOperator;
+
+/** Describes the result of {@code recover --coordinators} for a terminal. */
+final class CoordinatorRecoveryText {
+    private CoordinatorRecoveryText() {}
+
+    static String describeRecovery(RecoverCoordinatorsReply reply, UnaryOperator<String> commandFormatter) {
+        if (!reply.getHeld()) {
+            return "Nothing was changed: the coordinators are current. Their last recovery began history "
+                    + reply.getHistoryId() + ", and its stop was released.";
+        }
+        return "Recovered the coordinators as history " + reply.getHistoryId() + " at map version "
+                + reply.getMapVersion() + ": " + Text.formatCount(reply.getMovesCompleted(), "move") + " completed, "
+                + reply.getMovesAborted() + " aborted."
+                + (reply.getRestoreUnfinished() ? "\nWarning: " + Restores.UNFINISHED_REASON : "")
+                + "\nEarlier holds, jobs and placement rules have ended, and settings may be outdated. Check them, and then"
+                + " release the stop:\n  " + commandFormatter.apply(HoldText.formatReleaseArguments(reply.getStopId()));
+    }
+}

@@ -1,0 +1,117 @@
+package io.shardfence.coordinator.recovery;
+
+import com.google.protobuf.ByteString;
+import io.shardfence.coordinator.state.ChunkMap;
+import io.shardfence.protocol.Recoveries;
+import io.shardfence.protocol.Topologies;
+import io.shardfence.protocol.env.Environment;
+import io.shardfence.protocol.env.Lane;
+import io.shardfence.protocol.wire.Directive;
+import io.shardfence.protocol.wire.Envelope;
+import io.shardfence.protocol.wire.HistoryFence;
+import io.shardfence.protocol.wire.RecoveryMessage;
+import io.shardfence.protocol.wire.RecoveryStep;
+import io.shardfence.protocol.wire.ShardInfo;
+import io.shardfence.protocol.wire.ShardInventory;
+import io.shardfence.protocol.wire.ShardStatus;
+import io.shardfence.protocol.wire.Topology;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The second phase of a recovery, for one leadership: it fences every shard, and logs the map of their inventories. A fenced shard
+ * changes no owner, so the next leader finds the same map, and simply logs it again.
+ */
+final class MapRebuilder {
+    /** 128 KiB for each log entry, so that the map does not delay the coordinators' heartbeats. */
+    private static final int PART_CHUNK_COUNT = 64 * ChunkMap.PAGE_CHUNK_COUNT;
+
+    private final Environment env;
+    private final Topology topology;
+    private final Predicate<RecoveryStep.Builder> proposeStep;
+    private final RequestPacer pacer = new RequestPacer();
+    private final Map<Integer, ShardInventory> inventories = new TreeMap<>();
+    private @Nullable Progress<RecoveredMap> map;
+    private int nextChunk;
+    private boolean hasProposedFinish;
+    private boolean outdated;
+
+    /** {@code proposeStep} returns false if the log refuses the step for now. */
+    MapRebuilder(Environment env, Topology topology, Predicate<RecoveryStep.Builder> proposeStep) {
+        this.env = env;
+        this.topology = topology;
+        this.proposeStep = proposeStep;
+    }
+
+    long getHistoryId() {
+        return topology.getHistoryId();
+    }
+
+    /** Returns whether a shard has gone on since the survey, as after a second rollback, so that the recovery must begin again. */
+    boolean isOutdated() {
+        return outdated;
+    }
+
+    void onInventory(ShardInventory inventory) {
+        Directive fence = inventory.getFence();
+        if (fence.getHistoryNumber() > topology.getHistoryNumber()
+                || fence.getTerm() != 0
+                || fence.getChunkCount() > topology.getChunkCount()) {
+            outdated = true;
+        } else if (fence.getHistoryNumber() == topology.getHistoryNumber() && map == null) {
+            inventories.put(inventory.getShard(), inventory);
+        }
+    }
+
+    /** The result is never {@link Progress.Done}, because only the applied state shows the end. */
+    Progress<RecoveredMap> advance() {
+        if (outdated) {
+            return new Progress.Waiting<>("the shards have changed since the recovery began");
+        }
+        if (map == null) {
+            List<Integer> missingShards = topology.getShardsList().stream()
+                    .filter(shard -> shard.getStatus() != ShardStatus.SHARD_STATUS_FORMING)
+                    .map(ShardInfo::getId)
+                    .filter(shard -> !inventories.containsKey(shard))
+                    .toList();
+            if (!missingShards.isEmpty()) {
+                pacer.takeDueTargets(missingShards.stream(), env.scheduler().getNowMs()).forEach(this::sendFence);
+                return new Progress.Waiting<>(
+                        "waiting for the shards " + Progress.formatList(missingShards) + " to log the new history");
+            }
+            map = RecoveredMap.assemble(topology, inventories);
+            inventories.clear();
+        }
+        if (map instanceof Progress.Done<RecoveredMap> done) {
+            logNextStep(done.result());
+            return new Progress.Waiting<>("logging the chunk map");
+        }
+        return map;
+    }
+
+    private void sendFence(int shard) {
+        Envelope message = Recoveries.createEnvelope(RecoveryMessage.newBuilder()
+                .setFence(HistoryFence.newBuilder()
+                        .setShard(shard)
+                        .setHistoryId(topology.getHistoryId())
+                        .setHistoryNumber(topology.getHistoryNumber())));
+        Topologies.listReplicas(topology, shard).forEach(node -> env.network().send(node, Lane.CONTROL, message));
+    }
+
+    private void logNextStep(RecoveredMap recovered) {
+        RecoveryStep.Builder step = RecoveryStep.newBuilder().setHistoryId(getHistoryId());
+        int chunkCount = Math.min(PART_CHUNK_COUNT, recovered.owners().length - nextChunk);
+        if (chunkCount > 0) {
+            ByteBuffer owners = ByteBuffer.allocate(chunkCount * Short.BYTES);
+            owners.asShortBuffer().put(recovered.owners(), nextChunk, chunkCount);
+            step.getMapPartBuilder().setFirstChunk(nextChunk).setOwners(ByteString.copyFrom(owners));
+            nextChunk += proposeStep.test(step) ? chunkCount : 0;
+        } else if (!hasProposedFinish) {
+            hasProposedFinish = proposeStep.test(step.setFinish(recovered.finish()));
+        }
+    }
+}

@@ -1,0 +1,33 @@
+# Lost coordinators are rebuilt from the shards
+
+**Problem.** Coordinators that had lost a decision logged a permanent rollback, whose only remedy was to copy every row into a new cluster: 100 TB for the loss of a few megabytes. Empty coordinators had to be
+bootstrapped again, knew no added shard ([bootstrap-1](../bugs/bootstrap-1.md)), and could not admit an emptied server (bootstrap-2). Yet every fact that safety needs is also on the shards.
+
+**Design.** [The manual](../../docs/coordinator-recovery.md) has the steps. The coordinators' leader drives them, and logs a beginning, the map in parts and an end, so the simulator runs the same code and a failover
+continues by itself. The command only asks and waits.
+
+| Choice | Rejected | Why |
+|---|---|---|
+| The coordinators drive | The CLI drives | It would be outside the simulator, and a closed terminal would leave half of the shards fenced. |
+| The fence is a log entry of its own | A directive with an empty list | That drops a prepared copy whose donor has released it (`fence-drops-copies`). |
+| The inventory is read when the fence is applied | A query before it | Old coordinators that are only cut off can still commit (`map-is-read-before-fence`). |
+| Shards compare a history *number* | The history id and its parent | A shard that missed one recovery could not order two ids. The number also serves a restore of volumes. |
+| Nothing begins until every shard has a leader | Begin at once | Servers stop serving while they change their history, and a shard without a quorum would leave the cluster half recovered. |
+| Copy ids continue at the history number times 2^40 | The highest id that a shard reports | Rows are stored under their copy's id, and no shard remembers the ids of dropped copies. |
+| The map is logged in parts of 128 KiB | One entry | 10 million chunks are 20 MB, on the lane of the heartbeats. |
+| Old disks are recovered in place | Empty them first | That loses the audit log and the settings. The price is a delay of 1 s before each coordinator changes its history, so that the followers learn the commit. One that misses it must be emptied. |
+| The latest topology is that with the highest placement decision | The highest version | Outdated coordinators pass lost versions before they notice the rollback. |
+| Every directive carries the restore's record | Only its token | The restore could be discarded but not resumed, and a discard during its check for rows would delete users' rows. |
+| Chunks with two owners or none refuse the recovery | Finish with holes in the map | The map has no value for "no owner", and every user of it would need the case. It takes a rollback into the middle of a cutover, an abort by the outdated coordinators, and a shard that has not reported to them. `salvage` remains for it. |
+
+**Found by the simulator.** Servers first followed only a *verified* node of the child history. A sole coordinator that crashed between changing its history and the servers' following then waited for their heartbeats
+to elect itself, and they for its verification (seed 12 of `CoordinatorLossTest`). The guard against clones is now only that a server hears no leader of its own.
+
+A server that is dead during an interrupted recovery whose coordinators are lost again misses two histories, and must be emptied (3 of the first 100 seeds). A list of ancestors in every handshake would avoid that. It was not built,
+because such a server is rebuilt from its peers anyway.
+
+**What was not deleted.** I expected most branches on `isRolledBack` to go. They stay, because the state between the detection and the operator's command must still refuse everything. Only those that let a backup run in it are gone.
+
+**Cost.** A directive grows by about 6 bytes once a restore has ended, and by its record during one. Reads and writes pause while the servers change their history.
+
+**Tests.** `coordinator_recovery.pml` (469 states, three races), `CoordinatorRecoveryTest`, `CoordinatorLossTest` (400 seeds of two losses each passed), and `RecoverCoordinatorsTest` on real processes.
