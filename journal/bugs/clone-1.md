@@ -19,8 +19,10 @@ The model now lets either of two processes get any message. Only the second caus
 | Peers accept only a process that answers at the listed address | Links that work in one direction would fail, and every restart would cost each peer a handshake. So a peer asks only on a conflict. |
 | Close the second connection, and ask in the background | Built first. It lost the first messages of a restart beside a half-open connection, which `DeliveryTest` caught. The connection now waits. |
 
-**What cannot be fixed.** A copy that starts while the original is stopped or cut off looks like a node that was moved, which must work. With one replica, the original's return is then an old disk, which promise 9 does not cover.
+**Single replicas.** A copy that starts while the original is stopped or cut off looks like a node that was moved. With one replica the original's return is an old disk, and the copy's acknowledged writes
+are lost. I first called that unfixable, and only made such a server wait 3 s for a refusal. But a moved node answers at its listed address, and a copy does not. Since 0.7.0 the hello of such a server says so, and
+peers accept it only after a successful probe. It serves nothing until a peer has verified it, so the wait is gone. What remains is a copy that takes the original's address.
 
-**Cost.** After a reboot, a peer with a half-open connection needs one more handshake, or 1 s if it cannot dial the node. A server of single replicas that reaches no peer opens its ports 3 s later.
+**Cost.** After a reboot, a peer with a half-open connection needs one more handshake, or 1 s if it cannot dial the node. Each start of a server of single replicas costs each peer one more handshake, and needs links that can be dialed in both directions.
 
 **Tests.** `DuplicateNodeTest`, `DuplicateProcessTest`, and `RecoveryTest.voteIsNotGrantedIfItsIncarnationEndsBeforeItIsDurable`.

@@ -1,6 +1,5 @@
 package io.shardfence.cli.membership;
 
-import io.shardfence.protocol.wire.RecoverCoordinatorsReply;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.cli.query.WaitingGroups;
@@ -10,6 +9,7 @@ import io.shardfence.cli.support.Text;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.NodeEntry;
 import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.wire.RecoverCoordinatorsReply;
 import io.shardfence.protocol.wire.RecoverReply;
 import io.shardfence.protocol.wire.WaitingGroup;
 import java.util.ArrayList;

@@ -27,7 +27,8 @@ class RecoverCoordinatorsTest {
     private static final Map<String, String> ROWS = TestRows.createRows(200);
 
     @RegisterExtension
-    final TestCluster cluster = new TestCluster(layout -> layout.setShardCount(2).setChunkCount(16));
+    final TestCluster cluster =
+            new TestCluster(layout -> layout.setShardCount(2).setChunkCount(16));
 
     @TempDir
     Path directory;
@@ -55,12 +56,19 @@ class RecoverCoordinatorsTest {
                 socket.getOutputStream().write("EXISTS key1\r\n".getBytes(US_ASCII));
                 return replies.readLine().equals(":1");
             });
-            assertThat(cluster.runCli("recover", "--coordinators").expectExitCode(0).out())
+            assertThat(cluster.runCli("recover", "--coordinators")
+                            .expectExitCode(0)
+                            .out())
                     .contains("start --stop-id " + recovery.get("stop_id").asText());
             cluster.runJson(0, "start", "--stop-id", recovery.get("stop_id").asText());
         }
 
-        assertThat(cluster.runJson(0, "backup", "--output", directory.resolve("backup").toString()).toString())
+        assertThat(cluster.runJson(
+                                0,
+                                "backup",
+                                "--output",
+                                directory.resolve("backup").toString())
+                        .toString())
                 .contains("\"row_count\":" + ROWS.size());
         cluster.getLocalCluster().startNode("server-3");
         checkMovesAndHealth();
@@ -94,9 +102,11 @@ class RecoverCoordinatorsTest {
     }
 
     private void waitForAdvice() {
-        TestCluster.waitUntil("status names the command", () -> cluster.runCli("status", "--timeout", "2s", "--json")
-                .out()
-                .contains("recover --coordinators"));
+        TestCluster.waitUntil(
+                "status names the command",
+                () -> cluster.runCli("status", "--timeout", "2s", "--json")
+                        .out()
+                        .contains("recover --coordinators"));
     }
 
     private JsonNode requireRecovery() {
@@ -106,6 +116,7 @@ class RecoverCoordinatorsTest {
     private void checkMovesAndHealth() {
         cluster.runJson(0, "reshard", "--range", "0%..100%", "--to", "0", "--wait");
         assertThat(TestRows.readRows(cluster)).isEqualTo(ROWS);
-        TestCluster.waitUntil("the cluster is healthy", () -> cluster.getAdmin().checkHealth().getOk());
+        TestCluster.waitUntil(
+                "the cluster is healthy", () -> cluster.getAdmin().checkHealth().getOk());
     }
 }

@@ -1,7 +1,5 @@
 package io.shardfence.api.admin;
 
-import io.shardfence.protocol.wire.RecoverCoordinatorsRequest;
-import io.shardfence.protocol.wire.RecoverCoordinatorsReply;
 import com.google.protobuf.Message;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.NodeEntry;
@@ -36,6 +34,8 @@ import io.shardfence.protocol.wire.NodeReply;
 import io.shardfence.protocol.wire.OutcomeQuery;
 import io.shardfence.protocol.wire.PageQuery;
 import io.shardfence.protocol.wire.PlanReply;
+import io.shardfence.protocol.wire.RecoverCoordinatorsReply;
+import io.shardfence.protocol.wire.RecoverCoordinatorsRequest;
 import io.shardfence.protocol.wire.RecoverReply;
 import io.shardfence.protocol.wire.ReshardCommand;
 import io.shardfence.protocol.wire.RulesQuery;
@@ -212,7 +212,8 @@ public final class AdminClient implements AutoCloseable {
     /** Rebuilds empty or rolled-back coordinators from the shards, and waits for the end. After a retryable failure, call it again. */
     public RecoverCoordinatorsReply recoverCoordinators() {
         return runQuery(AdminRequest.newBuilder()
-                        .setRecoverCoordinators(RecoverCoordinatorsRequest.newBuilder().setCaller(getUserName())))
+                        .setRecoverCoordinators(
+                                RecoverCoordinatorsRequest.newBuilder().setCaller(getUserName())))
                 .getRecoverCoordinators();
     }
 

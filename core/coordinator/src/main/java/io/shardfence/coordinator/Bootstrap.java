@@ -92,13 +92,16 @@ final class Bootstrap {
     /** Returns why this coordinator, which has no leader, may not found a group for {@code recover --coordinators}. */
     Optional<String> findRecoveryBlocker() {
         if (history.getId() != 0 || hasCoordinatorWithHistory()) {
-            return Optional.of("the coordinator group has no leader, and some of its disks are not empty. Start the missing coordinators,"
-                    + " run `recover --trust-disks`, or empty the data directories of all coordinators");
+            return Optional.of(
+                    "the coordinator group has no leader, and some of its disks are not empty. Start the missing coordinators,"
+                            + " run `recover --trust-disks`, or empty the data directories of all coordinators");
         }
-        List<NodeInfo> silentCoordinators =
-                otherNodes.stream().filter(node -> isCoordinator(node) && !isEmpty(node)).toList();
+        List<NodeInfo> silentCoordinators = otherNodes.stream()
+                .filter(node -> isCoordinator(node) && !isEmpty(node))
+                .toList();
         if (!silentCoordinators.isEmpty()) {
-            return Optional.of("every coordinator of the cluster file must run with an empty directory; start " + formatNames(silentCoordinators));
+            return Optional.of("every coordinator of the cluster file must run with an empty directory; start "
+                    + formatNames(silentCoordinators));
         }
         return otherNodes.stream().anyMatch(node -> getHistoryId(node) != 0)
                 ? Optional.empty()

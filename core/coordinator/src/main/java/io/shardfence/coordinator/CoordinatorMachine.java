@@ -24,7 +24,6 @@ import io.shardfence.protocol.wire.ClusterSpec;
 import io.shardfence.protocol.wire.CoordinatorAction;
 import io.shardfence.protocol.wire.CoordinatorEntry;
 import io.shardfence.protocol.wire.NodeRole;
-import io.shardfence.protocol.wire.Topology;
 import io.shardfence.raft.Replica;
 import io.shardfence.raft.StateMachine;
 import java.util.List;

@@ -1,6 +1,4 @@
 package io.shardfence.coordinator;
-import io.shardfence.coordinator.recovery.RecoveryDriver;
-import io.shardfence.protocol.Verification;
 
 import io.shardfence.coordinator.context.OperationRates;
 import io.shardfence.coordinator.leader.Leader;
@@ -10,6 +8,7 @@ import io.shardfence.coordinator.monitor.NodeLiveness;
 import io.shardfence.coordinator.monitor.ServerInbox;
 import io.shardfence.coordinator.monitor.ServerLinks;
 import io.shardfence.coordinator.monitor.ShardReports;
+import io.shardfence.coordinator.recovery.RecoveryDriver;
 import io.shardfence.coordinator.request.LocalReplica;
 import io.shardfence.coordinator.request.RequestRouter;
 import io.shardfence.coordinator.state.ClusterState;
@@ -113,8 +112,19 @@ public final class CoordinatorNode implements Endpoint {
         liveness = new NodeLiveness(env.scheduler());
         prober = new HealthProber(env, reports, this::getTopology, this::getRaftHost);
         recovery = new CoordinatorRecovery(
-                new RecoveryDriver.Host(env, rules, spec, this::setSurveyedNodes), history, bootstrap, () -> machine, this::foundGroup);
-        router = new RequestRouter(env, liveness, () -> Objects.requireNonNull(machine), this::getTopology, history, bootstrap::explainWait, recovery::pollRequest);
+                new RecoveryDriver.Host(env, rules, spec, this::setSurveyedNodes),
+                history,
+                bootstrap,
+                () -> machine,
+                this::foundGroup);
+        router = new RequestRouter(
+                env,
+                liveness,
+                () -> Objects.requireNonNull(machine),
+                this::getTopology,
+                history,
+                bootstrap::explainWait,
+                recovery::pollRequest);
         CoordinatorMachine.Host host = new CoordinatorMachine.Host(
                 env, rules, spec, reports, liveness, prober, operationRates, router, bootstrap, this::followState);
         raftHost = new RaftHost(

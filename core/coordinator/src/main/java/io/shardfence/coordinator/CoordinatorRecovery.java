@@ -1,6 +1,5 @@
 package io.shardfence.coordinator;
 
-import java.util.List;
 import io.shardfence.coordinator.leader.Leader;
 import io.shardfence.coordinator.recovery.RecoveryDriver;
 import io.shardfence.coordinator.request.LocalReplica;
@@ -16,6 +15,7 @@ import io.shardfence.protocol.wire.ClusterHistory;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.RecoverCoordinatorsRequest;
 import io.shardfence.protocol.wire.RecoveryMessage;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -57,18 +57,23 @@ final class CoordinatorRecovery {
         LocalReplica replica = local.get();
         if (current != null && replica != null) {
             Leader leader = replica.getLeader();
-            return current.pollRequest(request.getCaller(), leader == null ? List.of() : leader.listUnconfirmedShards());
+            return current.pollRequest(
+                    request.getCaller(), leader == null ? List.of() : leader.listUnconfirmedShards());
         }
         Optional<String> blocker = bootstrap.findRecoveryBlocker();
         if (blocker.isEmpty()) {
             foundGroup.run();
-            Envelope message = Recoveries.createEnvelope(RecoveryMessage.newBuilder().setFoundGroup(true));
+            Envelope message =
+                    Recoveries.createEnvelope(RecoveryMessage.newBuilder().setFoundGroup(true));
             Topologies.listCoordinators(host.clusterFile().getTopology()).stream()
                     .filter(node -> node != env.nodeId())
                     .forEach(node -> env.network().send(node, Lane.CONTROL, message));
         }
         return AdminReply.newBuilder()
-                .setError(Outcomes.createRetryable(blocker.orElse("the empty coordinators are electing a leader. If that lasts, one has met the former group: stop them all, and then empty them")));
+                .setError(
+                        Outcomes.createRetryable(
+                                blocker.orElse(
+                                        "the empty coordinators are electing a leader. If that lasts, one has met the former group: stop them all, and then empty them")));
     }
 
     void onMessage(int peer, RecoveryMessage message) {

@@ -15,7 +15,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 
 /**
  * Gets a node verified by a peer after each start, verifies peers in turn, and decides whose messages the node takes. A node
@@ -106,7 +105,8 @@ public final class Verification {
                 yield false;
             }
             // These are of clients and routers, which need no membership.
-            case DATA_REQUEST, DATA_REPLY, DATA_RELAY, ADMIN_REQUEST, ADMIN_REPLY, SHARD_QUERY, SHARD_QUERY_REPLY -> true;
+            case DATA_REQUEST, DATA_REPLY, DATA_RELAY, ADMIN_REQUEST, ADMIN_REPLY, SHARD_QUERY, SHARD_QUERY_REPLY ->
+                true;
             // Empty coordinators are in no topology yet.
             case RECOVERY -> peer > 0;
             default -> admitsPeer(peer);

@@ -50,8 +50,9 @@ public final class ShutdownTokens {
 
     /** Treats the tokens that await their reply as used, because their granting group has lost its record of them. */
     public void refusePendingTokens() {
-        redemptions.replaceAll((token, redemption) ->
-                redemption.hasGranted() ? redemption : redemption.toBuilder().setGranted(false).build());
+        redemptions.replaceAll((token, redemption) -> redemption.hasGranted()
+                ? redemption
+                : redemption.toBuilder().setGranted(false).build());
     }
 
     /** Returns whether a start is known to have used a peer's {@code token}, and otherwise asks. A cancellation is no use. */

@@ -62,7 +62,8 @@ final class RecoveryResponder {
 
     void onMessage(int peer, RecoveryMessage message) {
         if (message.hasKnownTopology()) {
-            RecoveryMessage.Builder reply = RecoveryMessage.newBuilder().setSurvey(createSurvey(message.getKnownTopology()));
+            RecoveryMessage.Builder reply =
+                    RecoveryMessage.newBuilder().setSurvey(createSurvey(message.getKnownTopology()));
             server.env().network().send(peer, Lane.BULK, Recoveries.createEnvelope(reply));
         } else if (message.hasFence() && message.getFence().getHistoryId() == history.getId()) {
             ShardReplica shard = shards.find(message.getFence().getShard());

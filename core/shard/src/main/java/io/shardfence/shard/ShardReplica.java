@@ -1,10 +1,7 @@
 package io.shardfence.shard;
 
-import io.shardfence.shard.state.HistoryFencing;
-import io.shardfence.protocol.wire.RecoveryMessage;
-import io.shardfence.protocol.wire.HistoryFence;
-import io.shardfence.protocol.Recoveries;
 import com.google.protobuf.ByteString;
+import io.shardfence.protocol.Recoveries;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.env.Lane;
@@ -16,6 +13,8 @@ import io.shardfence.protocol.wire.Directive;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.ExportReply;
 import io.shardfence.protocol.wire.ExportRequest;
+import io.shardfence.protocol.wire.HistoryFence;
+import io.shardfence.protocol.wire.RecoveryMessage;
 import io.shardfence.protocol.wire.Result;
 import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.ScrubMessage;
@@ -30,6 +29,7 @@ import io.shardfence.raft.Replica;
 import io.shardfence.raft.StateMachine;
 import io.shardfence.shard.state.ChunkMeasurement;
 import io.shardfence.shard.state.DirectiveActions;
+import io.shardfence.shard.state.HistoryFencing;
 import io.shardfence.shard.state.ShardProbe;
 import io.shardfence.shard.state.ShardState;
 import io.shardfence.shard.state.WriteActions;

@@ -59,9 +59,6 @@ public final class NodeProcess {
     /** A smaller group cannot recover a replica from an empty disk. */
     private static final int MIN_RECOVERABLE_GROUP_SIZE = 3;
 
-    /** A sole replica needs no peer to acknowledge a write, so its server first lets the peers say whether it is a copy. */
-    private static final long ADMISSION_TIMEOUT_MS = 3_000;
-
     private final ClusterFile file;
     private final NodeEntry node;
     private final boolean bootstrap;
@@ -159,18 +156,15 @@ public final class NodeProcess {
         Executor newThread = task -> new Thread(task, "shardfence-recovery").start();
         var logStore = CompletableFuture.supplyAsync(() -> directory.openLogStore(logicExecutor), newThread);
         var stateStore = CompletableFuture.supplyAsync(() -> directory.openStateStore(logicExecutor), newThread);
-        EventLoopRuntime runtime = EventLoopRuntime.createNode(file, node, this::haltOnFailure);
+        boolean hasSoleReplicas = node.role() == NodeEntry.Role.SERVER && groupSizeFile.getGroupSize() == 1;
+        EventLoopRuntime runtime = EventLoopRuntime.createNode(file, node, hasSoleReplicas, this::haltOnFailure);
         runtimeFuture.complete(runtime);
 
         NodeContext context = runtime.callOnEventLoop(
                 () -> startLogic(runtime, directory, logStore.join(), stateStore.join(), security));
         directory.getStartupLinks().deleteLinks();
         listening = true;
-        if (node.role() == NodeEntry.Role.SERVER && groupSizeFile.getGroupSize() == 1) {
-            runtime.listenAndAwaitAdmission(node.listenHost(), node.peerPort(), ADMISSION_TIMEOUT_MS);
-        } else {
-            runtime.listenForPeers(node.listenHost(), node.peerPort());
-        }
+        runtime.listenForPeers(node.listenHost(), node.peerPort());
         List<Listener> listeners = new ArrayList<>();
         if (node.role() == NodeEntry.Role.SERVER) {
             listeners.add(startRespServer(context));

@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 /** One TCP connection: its handshake, then its incoming messages. Any error closes this connection only. */
 final class Connection extends ChannelInboundHandlerAdapter {
     static final long HANDSHAKE_TIMEOUT_MS = 15_000;
-    private static final long ADMISSION_POLL_INTERVAL_MS = 20;
 
     private final PeerNetwork network;
     private final Channel channel;
@@ -47,7 +46,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** The other side closes once it has read the reply to its hello. Closing here could discard that reply. */
     private boolean discardsInput;
 
-    /** While the arbiter decides, or a client waits for the admission: the input that had arrived before reading stopped. */
+    /** While the arbiter decides: the input that had arrived before reading stopped. */
     private @Nullable List<ByteBuf> pendingInput;
 
     /** An outbound connection to node {@code dialedId} has a {@code link} or a {@code probe}. An inbound one has id 0, and neither. */
@@ -205,10 +204,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     private void completeHandshake(Hello hello) throws IOException {
         nodeVersions = hello.sourceId() > 0 ? hello.supportedVersions() : null;
-        if (isInbound() && hello.sourceId() == 0 && network.getAdmission().isPending()) {
-            pendingInput = new ArrayList<>();
-            answerClientAfterAdmission(hello);
-        } else if (isInbound() && hello.sourceId() == 0) {
+        if (isInbound() && hello.sourceId() == 0) {
             completeClientHandshake(hello);
         } else if (isInbound()) {
             completeNodeHandshake(hello);
@@ -226,11 +222,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
         } else if (reply.kind() == Kind.KIND_NORMAL) {
             establishNodeConnection(reply);
         } else {
-            network.getAdmission().recordRefusal();
             if (reply.kind() == Kind.KIND_DUPLICATE) {
                 network.failAsDuplicate(dialedId);
             }
-            throw new ProtocolException("node " + dialedId + " is still connected to another process of this node");
+            throw new ProtocolException(
+                    "node " + dialedId
+                            + " is still connected to another process of this node, or cannot reach this one at the address that it has for it");
         }
     }
 
@@ -271,22 +268,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
         readPendingInput();
     }
 
-    /** The handshake timer ends the wait. */
-    private void answerClientAfterAdmission(Hello hello) {
-        if (closed) {
-            return;
-        } else if (network.getAdmission().isPending()) {
-            network.getScheduler().schedule(ADMISSION_POLL_INTERVAL_MS, () -> answerClientAfterAdmission(hello));
-            return;
-        }
-        try {
-            completeClientHandshake(hello);
-        } catch (IOException e) {
-            channel.pipeline().fireExceptionCaught(e);
-        }
-        readPendingInput();
-    }
-
     private void readPendingInput() {
         for (ByteBuf buffer : takePendingInput()) {
             try {
@@ -309,7 +290,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
         handshakeTimer.cancel();
         arbiter = network.getArbiter(hello.sourceId());
         arbiter.addConnection(this, hello);
-        network.getAdmission().recordAcceptance();
     }
 
     private void completeClientHandshake(Hello hello) throws IOException {

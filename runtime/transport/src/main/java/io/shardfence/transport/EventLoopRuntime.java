@@ -92,9 +92,10 @@ public final class EventLoopRuntime implements Executor, AutoCloseable {
     }
 
     /** Creates the runtime of a node, which accepts peers after {@link #listenForPeers}. */
-    public static EventLoopRuntime createNode(ClusterFile file, NodeEntry node, Consumer<Throwable> onFailure) {
-        ProcessId process =
-                new ProcessId(new SecureRandom().nextLong(), (node.host() + ":" + node.peerPort()).hashCode());
+    public static EventLoopRuntime createNode(
+            ClusterFile file, NodeEntry node, boolean hasSoleReplicas, Consumer<Throwable> onFailure) {
+        ProcessId process = new ProcessId(
+                new SecureRandom().nextLong(), (node.host() + ":" + node.peerPort()).hashCode(), hasSoleReplicas);
         return new EventLoopRuntime(file, node.id(), process, onFailure);
     }
 
@@ -159,19 +160,6 @@ public final class EventLoopRuntime implements Executor, AutoCloseable {
     /** Accepts nodes and clients. It blocks as {@link #bind} does. */
     public Channel listenForPeers(String host, int port) {
         return bind(host, port, Objects.requireNonNull(laneRouter)::acceptConnection);
-    }
-
-    /**
-     * As {@link #listenForPeers}, but blocks, and lets clients wait, until another node has accepted this process as its node. After
-     * {@code timeoutMs} it also returns if none has refused it in that time. Nodes are answered at once, because the process that
-     * answers at the listed address wins against a copy.
-     */
-    public void listenAndAwaitAdmission(String host, int port, long timeoutMs) {
-        Admission admission = network.getAdmission();
-        admission.setPending(true);
-        listenForPeers(host, port);
-        admission.awaitResult(timeoutMs);
-        admission.setPending(false);
     }
 
     /** Stops the logic, closes every connection and ends the thread. */

@@ -31,7 +31,7 @@ record Hello(int version, String clusterId, Lane lane, int sourceId, int targetI
     }
 
     ProcessId process() {
-        return new ProcessId(fields.getStartId(), fields.getAddressHash());
+        return new ProcessId(fields.getStartId(), fields.getAddressHash(), fields.getHasSoleReplicas());
     }
 
     Kind kind() {
@@ -59,7 +59,10 @@ record Hello(int version, String clusterId, Lane lane, int sourceId, int targetI
     }
 
     Hello withProcess(ProcessId process) {
-        return withFields(fields.toBuilder().setStartId(process.startId()).setAddressHash(process.addressHash()));
+        return withFields(fields.toBuilder()
+                .setStartId(process.startId())
+                .setAddressHash(process.addressHash())
+                .setHasSoleReplicas(process.hasSoleReplicas()));
     }
 
     Hello withKind(Kind kind) {

@@ -66,7 +66,6 @@ final class PeerNetwork implements Network {
     private final Map<Lane, IntObjectMap<Link>> nodeLinks = new EnumMap<>(Lane.class);
     private final IntObjectMap<Link> clientLinks = new IntObjectHashMap<>();
     private final IntObjectMap<ProcessArbiter> arbiters = new IntObjectHashMap<>();
-    private final Admission admission = new Admission();
     private final MemoryBudget budget;
     /** Links to nodes never wait for the budget. What they hold is not available to clients. */
     private final MemoryBudget.Account nodeAccount;
@@ -281,10 +280,6 @@ final class PeerNetwork implements Network {
 
     ProcessArbiter getArbiter(int peer) {
         return arbiters.computeIfAbsent(peer, unused -> new ProcessArbiter(this, peer));
-    }
-
-    Admission getAdmission() {
-        return admission;
     }
 
     /** Ends this process's logic, because {@code peer} has found another process at this node's listed address. */

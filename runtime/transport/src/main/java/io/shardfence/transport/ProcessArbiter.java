@@ -29,7 +29,7 @@ final class ProcessArbiter {
         this.nodeId = nodeId;
     }
 
-    /** Decides the reply to the hello of {@code process}, within the call unless another process is connected. */
+    /** Decides the reply to the hello of {@code process}, within the call unless it must ask the listed address. */
     void checkProcess(ProcessId process, Consumer<Kind> onDecision) {
         if (isUncontested(process)) {
             onDecision.accept(Kind.KIND_NORMAL);
@@ -52,7 +52,7 @@ final class ProcessArbiter {
     }
 
     private boolean isUncontested(ProcessId process) {
-        return connections.isEmpty() || process.equals(acceptedProcess);
+        return process.equals(acceptedProcess) || (connections.isEmpty() && !process.hasSoleReplicas());
     }
 
     /** Asks the listed address. It begins after the hello of {@code newProcess}, so it cannot meet a predecessor of that process. */
@@ -81,6 +81,9 @@ final class ProcessArbiter {
             }
             if (listedProcess != null) {
                 onDecision.accept(listedProcess.equals(newProcess) ? Kind.KIND_NORMAL : Kind.KIND_DUPLICATE);
+            } else if (newProcess.hasSoleReplicas()) {
+                // The silent original may only be cut off, and its return would undo what a copy had acknowledged.
+                onDecision.accept(Kind.KIND_RETRY);
             } else {
                 // The same address shows a restart beside half-open connections. A moved node waits until those time
                 // out.

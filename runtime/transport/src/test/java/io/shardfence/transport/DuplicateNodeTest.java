@@ -5,23 +5,20 @@ import static io.shardfence.transport.TestPeer.takeEvent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.config.ClusterFile;
-import io.shardfence.config.ClusterFileBuilder;
-import io.shardfence.config.NodeEntry;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.HelloFields.Kind;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two processes connect to node 1 as node 2. */
 @Timeout(120)
@@ -64,39 +61,21 @@ class DuplicateNodeTest extends PeerFixture {
         assertThat(sendUntilEvent(copy, Lane.DATA, copy.failures)).hasMessageContaining("another process");
     }
 
-    @Test
-    void listedProcessThatAwaitsItsAdmissionReplacesACopy() throws Exception {
+    /** The address hash is that of the original for a cloned machine, and another one for a copied directory. */
+    @ParameterizedTest
+    @ValueSource(ints = {7, 8})
+    void processWithSoleReplicasNeverReplacesASilentOriginal(int addressHash) throws Exception {
         ClusterFile file = createCluster("cluster", false);
-        TestPeer receiver = startPeer(file, 1);
-        TestPeer original = startSender(file, 2, receiver);
-        receiver.setAddress(2, HOST, original.getPort());
-        TestPeer copy = startPeer(moveNodes(file), 2);
-        copy.setAddress(1, HOST, receiver.getPort());
-        copy.send(1, Lane.DATA, createRequest(2, 0));
-        takeEvent(receiver.deliveries);
+        TestPeer receiver = startReceiverWithUnreachablePeer(file);
+        try (Socket original = new Socket(InetAddress.getLoopbackAddress(), receiver.getPort())) {
+            exchangeHellos(original, file, new ProcessId(1, 7, false));
+        }
+        takeEvent(receiver.disconnects);
 
-        CompletableFuture<Void> admission = listenAndAwaitAdmission(original);
-        sendUntilEvent(original, Lane.CONTROL, receiver.deliveries);
-
-        admission.get();
-        assertThat(sendUntilEvent(copy, Lane.DATA, copy.failures)).hasMessageContaining("another process");
-    }
-
-    @Test
-    void clientWaitsForTheAdmission() throws Exception {
-        ClusterFile file = createCluster("cluster", false);
-        TestPeer receiver = startPeer(file, 1);
-        TestPeer node = startSender(file, 2, receiver);
-        CompletableFuture<Void> admission = listenAndAwaitAdmission(node);
-        TestPeer client = startPeer(file, 0);
-        client.setAddress(2, HOST, node.getPort());
-        client.send(2, Lane.DATA, createRequest(5, 100_000));
-        assertThat(node.deliveries.poll(300, TimeUnit.MILLISECONDS)).isNull();
-
-        sendUntilEvent(node, Lane.CONTROL, receiver.deliveries);
-
-        admission.get();
-        assertThat(takeEvent(node.deliveries).message()).isEqualTo(createRequest(5, 100_000));
+        try (Socket copy = new Socket(InetAddress.getLoopbackAddress(), receiver.getPort())) {
+            assertThat(exchangeHellos(copy, file, new ProcessId(2, addressHash, true)))
+                    .isEqualTo(Kind.KIND_RETRY);
+        }
     }
 
     @Test
@@ -104,9 +83,10 @@ class DuplicateNodeTest extends PeerFixture {
         ClusterFile file = createCluster("cluster", false);
         TestPeer receiver = startReceiverWithUnreachablePeer(file);
         try (Socket previous = new Socket(InetAddress.getLoopbackAddress(), receiver.getPort())) {
-            assertThat(exchangeHellos(previous, file, new ProcessId(1, 7))).isEqualTo(Kind.KIND_NORMAL);
+            assertThat(exchangeHellos(previous, file, new ProcessId(1, 7, false)))
+                    .isEqualTo(Kind.KIND_NORMAL);
 
-            connectUntilAccepted(receiver, file, new ProcessId(2, 7));
+            connectUntilAccepted(receiver, file, new ProcessId(2, 7, false));
 
             assertThat(previous.getInputStream().read()).isEqualTo(-1);
         }
@@ -117,55 +97,16 @@ class DuplicateNodeTest extends PeerFixture {
         ClusterFile file = createCluster("cluster", false);
         TestPeer receiver = startReceiverWithUnreachablePeer(file);
         try (Socket previous = new Socket(InetAddress.getLoopbackAddress(), receiver.getPort())) {
-            exchangeHellos(previous, file, new ProcessId(1, 7));
+            exchangeHellos(previous, file, new ProcessId(1, 7, false));
             for (int attempt = 0; attempt < 20; attempt++) {
                 try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), receiver.getPort())) {
-                    assertThat(exchangeHellos(socket, file, new ProcessId(2, 8)))
+                    assertThat(exchangeHellos(socket, file, new ProcessId(2, 8, false)))
                             .isEqualTo(Kind.KIND_RETRY);
                 }
             }
         }
 
-        connectUntilAccepted(receiver, file, new ProcessId(2, 8));
-    }
-
-    /** Returns once the port is open. The result completes with the admission. */
-    private static CompletableFuture<Void> listenAndAwaitAdmission(TestPeer peer)
-            throws IOException, InterruptedException {
-        peer.stopListening();
-        CompletableFuture<Void> admission = CompletableFuture.runAsync(
-                () -> peer.runtime.listenAndAwaitAdmission(HOST, peer.getPort(), TimeUnit.HOURS.toMillis(1)),
-                task -> new Thread(task).start());
-        while (true) {
-            try {
-                new Socket(InetAddress.getLoopbackAddress(), peer.getPort()).close();
-                return admission;
-            } catch (ConnectException e) {
-                assertThat(admission).isNotDone();
-                assertThat(peer.failures.poll(10, TimeUnit.MILLISECONDS)).isNull();
-            }
-        }
-    }
-
-    /** Returns the file of the same cluster with other ports. */
-    private static ClusterFile moveNodes(ClusterFile file) {
-        ClusterFile moved = new ClusterFileBuilder(file.path())
-                .addNode(NodeEntry.Role.COORDINATOR, HOST, "", 11, 12, 0)
-                .addNode(NodeEntry.Role.SERVER, HOST, "", 13, 14, 15)
-                .addNode(NodeEntry.Role.SERVER, HOST, "", 16, 17, 18)
-                .setReplicaCount(1)
-                .build();
-        return new ClusterFile(
-                file.path(),
-                file.clusterId(),
-                file.chunkCount(),
-                file.maxConcurrentMoves(),
-                file.stopped(),
-                null,
-                moved.nodes(),
-                file.leavingNames(),
-                file.shards(),
-                null);
+        connectUntilAccepted(receiver, file, new ProcessId(2, 8, false));
     }
 
     /** Another node listens at the address that the result has for node 2. */

@@ -270,10 +270,15 @@ public enum Race implements KnownRace {
     DUPLICATE_REREADS_ROW(
             Bounds.WATCHED_KEY, "PreviousValueIsExact", "A retry of an applied SET GET returns the present value."),
     MAP_IS_READ_BEFORE_FENCE(
-            Bounds.RECOVERED_COORDINATORS, "RecoveredMapIsExact", "A recovery reads a shard that still accepts the old coordinators."),
-    FENCE_DROPS_COPIES(Bounds.RECOVERED_COORDINATORS, "RecoveredMapIsExact", "A recovery's fence ends the shard's copies."),
+            Bounds.RECOVERED_COORDINATORS,
+            "RecoveredMapIsExact",
+            "A recovery reads a shard that still accepts the old coordinators."),
+    FENCE_DROPS_COPIES(
+            Bounds.RECOVERED_COORDINATORS, "RecoveredMapIsExact", "A recovery's fence ends the shard's copies."),
     RECOVERY_ABORTS_ALL_MOVES(
-            Bounds.RECOVERED_COORDINATORS, "RecoveredMapIsExact", "A recovery aborts a move that one shard has applied."),
+            Bounds.RECOVERED_COORDINATORS,
+            "RecoveredMapIsExact",
+            "A recovery aborts a move that one shard has applied."),
     STOP_IS_NOT_WITNESSED(
             Bounds.WITNESSED_ROLLBACK, "WitnessedStopHolds", "A stop is OK before the witness shards have it."),
     LEADER_MOVES_BEFORE_WITNESSES(

@@ -1,6 +1,5 @@
 package io.shardfence.simulator;
 
-import io.shardfence.protocol.wire.ClusterHistory;
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,8 +10,8 @@ import io.shardfence.fakes.FakeNetwork;
 import io.shardfence.fakes.FakeScheduler;
 import io.shardfence.protocol.env.Tracer;
 import io.shardfence.protocol.wire.AdminReply;
+import io.shardfence.protocol.wire.ClusterHistory;
 import io.shardfence.protocol.wire.CoordinatorAction;
-import io.shardfence.protocol.wire.MovePhase;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.RecoverCoordinatorsReply;
 import io.shardfence.protocol.wire.StartCommand;
@@ -68,7 +67,8 @@ final class CoordinatorLossRun implements Tracer {
 
     Set<Event> run() {
         script.startWrites(random.nextInt(5, 40));
-        script.requireOk(Commands.createStart("release", StartCommand.newBuilder().setAll(true)));
+        script.requireOk(
+                Commands.createStart("release", StartCommand.newBuilder().setAll(true)));
         for (int round = 0; round < ROUND_COUNT; round++) {
             runRound("round-" + round);
         }
@@ -85,7 +85,10 @@ final class CoordinatorLossRun implements Tracer {
         if (isNew && isStopAcknowledged && action.getEffects().getCommittedMovesCount() > 0) {
             throw new Violation("WitnessedStopHolds", "entry " + index + " commits a move after an acknowledged stop");
         }
-        if (isNew && accepted && action.hasCommitJob() && action.getCommitJob().getJob().equals(abortedJob)) {
+        if (isNew
+                && accepted
+                && action.hasCommitJob()
+                && action.getCommitJob().getJob().equals(abortedJob)) {
             throw new Violation("WitnessedAbortHolds", "entry " + index + " commits the aborted job " + abortedJob);
         }
     }
@@ -115,13 +118,19 @@ final class CoordinatorLossRun implements Tracer {
             events.add(losesDisks ? Event.EMPTY_DISKS_RECOVERED : Event.OLD_DISKS_RECOVERED);
             checkRecovery(reply.getRecoverCoordinators());
         } else {
-            assertThat(losesDisks || hasLostCommand).as("a recovery is needed, but got %s", reply).isFalse();
+            assertThat(losesDisks || hasLostCommand)
+                    .as("a recovery is needed, but got %s", reply)
+                    .isFalse();
             assertThat(script.readStatus().getIdleReason()).isNotEqualTo(ClusterState.ROLLBACK_REASON);
             script.waitForJobs();
         }
-        ClusterHistory current = cluster.findCoordinatorLeader().orElseThrow().getHistory().getHistory();
-        if (!List.of(current.getId(), current.getParentId()).contains(deadServer.getHistory().getId())) {
-            assertThat(deadServer.isRunning()).as("only a dead server misses two recoveries").isFalse();
+        ClusterHistory current =
+                cluster.findCoordinatorLeader().orElseThrow().getHistory().getHistory();
+        if (!List.of(current.getId(), current.getParentId())
+                .contains(deadServer.getHistory().getId())) {
+            assertThat(deadServer.isRunning())
+                    .as("only a dead server misses two recoveries")
+                    .isFalse();
             deadServer.replaceDisk(new FakeDisk(scheduler));
         }
         deadServer.start();
@@ -175,13 +184,18 @@ final class CoordinatorLossRun implements Tracer {
                 script.restartCoordinators(script.createEmptyDisks());
                 events.add(Event.DISKS_LOST_IN_RECOVERY);
             } else if (script.isRecovering()) {
-                NodeFaults.crashNode(cluster.findCoordinatorLeader().orElseThrow()).run();
+                NodeFaults.crashNode(cluster.findCoordinatorLeader().orElseThrow())
+                        .run();
                 events.add(Event.LEADER_CRASHED_IN_RECOVERY);
             }
         }
         AdminReply reply = script.recoverCoordinators();
-        assertThat(reply.getError().getStatus()).as(() -> reply + " " + cluster.getShape() + " " + events + " "
-                        + cluster.getAllNodes().stream().map(SimulatedNode::describeState).toList()).isNotEqualTo(OutcomeStatus.OUTCOME_STATUS_RETRYABLE);
+        assertThat(reply.getError().getStatus())
+                .as(() -> reply + " " + cluster.getShape() + " " + events + " "
+                        + cluster.getAllNodes().stream()
+                                .map(SimulatedNode::describeState)
+                                .toList())
+                .isNotEqualTo(OutcomeStatus.OUTCOME_STATUS_RETRYABLE);
         return reply;
     }
 

@@ -1,15 +1,15 @@
 package io.shardfence.simulator;
 
-import static org.assertj.core.api.Assertions.catchThrowable;
-import io.shardfence.coordinator.state.CoordinatorRules;
-import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.shardfence.coordinator.state.CoordinatorRules;
 import io.shardfence.simulator.cluster.RuleSet;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Runs {@link CoordinatorLossRun}. {@code -Dloss.firstSeed} and {@code -Dloss.seedCount} choose other seeds. */
@@ -26,7 +26,8 @@ class CoordinatorLossTest {
             try {
                 events.addAll(new CoordinatorLossRun(seed, RuleSet.PRODUCTION).run());
             } catch (RuntimeException | AssertionError e) {
-                failures.add("seed " + seed + ": " + e + " at " + List.of(e.getStackTrace()).subList(0, 4));
+                failures.add("seed " + seed + ": " + e + " at "
+                        + List.of(e.getStackTrace()).subList(0, 4));
             }
         }
         assertThat(failures).isEmpty();

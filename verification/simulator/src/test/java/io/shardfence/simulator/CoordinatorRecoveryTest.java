@@ -1,14 +1,12 @@
 package io.shardfence.simulator;
 
-import io.shardfence.protocol.wire.RowVersioning;
-import io.shardfence.protocol.wire.ClusterSpec;
-import io.shardfence.coordinator.state.CoordinatorRules;
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_REJECTED;
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_RETRYABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.coordinator.state.ClusterState;
+import io.shardfence.coordinator.state.CoordinatorRules;
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeDisk;
 import io.shardfence.fakes.FakeNetwork;
@@ -16,15 +14,16 @@ import io.shardfence.protocol.wire.AddShardsCommand;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.BackupEvent;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
+import io.shardfence.protocol.wire.ClusterSpec;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.Hold;
 import io.shardfence.protocol.wire.JobState;
-import io.shardfence.protocol.wire.MovePhase;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.RecordBackupCommand;
 import io.shardfence.protocol.wire.RecoverCoordinatorsReply;
 import io.shardfence.protocol.wire.RestoreRecord;
+import io.shardfence.protocol.wire.RowVersioning;
 import io.shardfence.protocol.wire.Settings;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.RuleSet;
@@ -32,14 +31,14 @@ import io.shardfence.simulator.cluster.SimulatedCluster;
 import io.shardfence.simulator.cluster.SimulatedNode;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Coordinators 1 to 3, servers 4 to 7, and three shards, of which shard 0 begins with every chunk. */
 class CoordinatorRecoveryTest {
-    private RecoveryScript script = new RecoveryScript(1, ClusterShape.createStopped(4, 3, 16, 1, 4), RuleSet.PRODUCTION);
+    private RecoveryScript script =
+            new RecoveryScript(1, ClusterShape.createStopped(4, 3, 16, 1, 4), RuleSet.PRODUCTION);
     private SimulatedCluster cluster = script.getCluster();
 
     /** bootstrap-1. */
@@ -47,9 +46,14 @@ class CoordinatorRecoveryTest {
     void emptyCoordinatorsLearnTheShardsAndServersThatTheirFileLacks() {
         ClusterSpec oldFile = cluster.getClusterFile();
         NodeInfo server = ClusterShape.createNode(8, NodeRole.NODE_ROLE_SERVER);
-        script.requireOk(Commands.createNodeChange("add-server", ChangeNodeCommand.newBuilder().setNode(server.toBuilder().clearId())));
+        script.requireOk(Commands.createNodeChange(
+                "add-server",
+                ChangeNodeCommand.newBuilder().setNode(server.toBuilder().clearId())));
         cluster.addNode(server).start();
-        script.requireOk(Command.newBuilder().setId("add-shard").setAddShards(AddShardsCommand.newBuilder().setCount(1)).build());
+        script.requireOk(Command.newBuilder()
+                .setId("add-shard")
+                .setAddShards(AddShardsCommand.newBuilder().setCount(1))
+                .build());
         script.requireOk(Commands.createStart("start"));
         script.waitUntilRecovered();
         script.reshardAndCheck("reshard", 3);
@@ -58,7 +62,9 @@ class CoordinatorRecoveryTest {
         loseAndRecover();
 
         assertThat(script.getView().getChunkCount(3)).isEqualTo(16);
-        assertThat(script.getView().getTopology().getNodesList()).extracting(NodeInfo::getId).contains(8);
+        assertThat(script.getView().getTopology().getNodesList())
+                .extracting(NodeInfo::getId)
+                .contains(8);
         script.checkOwnersAndRows();
     }
 
@@ -94,7 +100,8 @@ class CoordinatorRecoveryTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void shardsThatContradictEachOtherAreRefused(int ignorantShard) {
-        FakeNetwork.MessageFilter dropPrepares = (sender, receiver, lane, message) -> !message.getCopyRequest().hasPrepare();
+        FakeNetwork.MessageFilter dropPrepares =
+                (sender, receiver, lane, message) -> !message.getCopyRequest().hasPrepare();
         cluster.getNetwork().addFilter(dropPrepares);
         FakeNetwork.MessageFilter dropCommits = withholdCommits(ignorantShard);
         script.requireOk(Commands.createReshard("job", "0%..100%", 1));
@@ -114,12 +121,15 @@ class CoordinatorRecoveryTest {
 
         assertThat(reply.getError().getStatus()).isEqualTo(OUTCOME_STATUS_REJECTED);
         assertThat(reply.getError().getReason())
-                .contains(ignorantShard == 0 ? "several shards own" : "no shard owns", "0000000000000000..ffffffffffffffff");
+                .contains(
+                        ignorantShard == 0 ? "several shards own" : "no shard owns",
+                        "0000000000000000..ffffffffffffffff");
     }
 
     @Test
     void rolledBackCoordinatorsRefuseStopsAndKeepTheirAuditLogAndSettings() {
-        script.requireOk(Commands.createSettingsUpdate("set", Settings.newBuilder().setMaxConcurrentMoves(7)));
+        script.requireOk(
+                Commands.createSettingsUpdate("set", Settings.newBuilder().setMaxConcurrentMoves(7)));
         script.requireOk(Commands.createDrain("drain", 0));
         cluster.getScheduler().runFor(1_000);
         Map<SimulatedNode, FakeDisk> oldDisks = script.copyCoordinatorDisks();
@@ -133,9 +143,12 @@ class CoordinatorRecoveryTest {
 
         assertThat(script.readStatus().getSettings().getMaxConcurrentMoves()).isEqualTo(7);
         assertThat(script.getView().findCommand("set")).isNotNull();
-        assertThat(script.getView().findCommand(reply.getStopId()).getCommand().getCaller()).isEqualTo("operator");
+        assertThat(script.getView().findCommand(reply.getStopId()).getCommand().getCaller())
+                .isEqualTo("operator");
         assertThat(script.getView().findJob("drain").getState()).isEqualTo(JobState.JOB_STATE_ABORTED);
-        assertThat(script.readStatus().getHoldsList()).extracting(Hold::getStopId).containsExactly(reply.getStopId());
+        assertThat(script.readStatus().getHoldsList())
+                .extracting(Hold::getStopId)
+                .containsExactly(reply.getStopId());
         assertThat(script.runCommand(Commands.createStop("night"))).isEqualTo(OUTCOME_STATUS_OK);
         assertThat(requireRecovery()).isEqualTo(reply);
     }
@@ -144,7 +157,8 @@ class CoordinatorRecoveryTest {
     void unfinishedRestoreAndRowVersionSurvive() {
         script.requireOk(Command.newBuilder()
                 .setId("backup")
-                .setRecordBackup(RecordBackupCommand.newBuilder().setBackup("b").setEvent(BackupEvent.BACKUP_EVENT_BEGIN))
+                .setRecordBackup(
+                        RecordBackupCommand.newBuilder().setBackup("b").setEvent(BackupEvent.BACKUP_EVENT_BEGIN))
                 .build());
         script.requireOk(Commands.createRestoreBegin("begin", "backup-1", 0));
         RestoreRecord restore = script.readStatus().getRestore();
@@ -165,11 +179,19 @@ class CoordinatorRecoveryTest {
         cluster = script.getCluster();
         script.requireOk(Commands.createStart("start"));
         FakeNetwork.MessageFilter filter = (sender, receiver, lane, message) ->
-                !message.getCoordinatorHeartbeat().hasTopology() && message.getDirective().getShard() == 0;
+                !message.getCoordinatorHeartbeat().hasTopology()
+                        && message.getDirective().getShard() == 0;
         cluster.getNetwork().addFilter(filter);
         rules.isDue = true;
-        script.getSimulation().waitUntil("shard 0 has split", () -> cluster.findShardLeader(0).orElseThrow()
-                .findShardState(0).getSpace().chunkCount() == 32);
+        script.getSimulation()
+                .waitUntil(
+                        "shard 0 has split",
+                        () -> cluster.findShardLeader(0)
+                                        .orElseThrow()
+                                        .findShardState(0)
+                                        .getSpace()
+                                        .chunkCount()
+                                == 32);
         rules.isDue = false;
         script.restartCoordinators(script.createEmptyDisks());
         cluster.getNetwork().removeFilter(filter);
@@ -281,9 +303,12 @@ class CoordinatorRecoveryTest {
     }
 
     private void waitForCommitOn(int shard) {
-        script.getSimulation().waitUntil("shard " + shard + " has applied the commit", () -> cluster.findShardLeader(shard)
-                .filter(leader -> leader.findShardState(shard).getMapVersion() > 0)
-                .isPresent());
+        script.getSimulation()
+                .waitUntil(
+                        "shard " + shard + " has applied the commit",
+                        () -> cluster.findShardLeader(shard)
+                                .filter(leader -> leader.findShardState(shard).getMapVersion() > 0)
+                                .isPresent());
     }
 
     private static final class SplittingRules implements RuleSet {

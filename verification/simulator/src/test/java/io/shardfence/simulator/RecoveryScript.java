@@ -1,7 +1,5 @@
 package io.shardfence.simulator;
 
-import io.shardfence.protocol.wire.MovePhase;
-import io.shardfence.fakes.FakeNetwork;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -10,10 +8,12 @@ import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.coordinator.state.CoordinatorView;
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeDisk;
+import io.shardfence.fakes.FakeNetwork;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.JobState;
+import io.shardfence.protocol.wire.MovePhase;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.RecoverCoordinatorsRequest;
@@ -83,7 +83,9 @@ final class RecoveryScript {
     }
 
     List<SimulatedNode> listServers() {
-        return cluster.getAllNodes().stream().filter(node -> !node.isCoordinator()).toList();
+        return cluster.getAllNodes().stream()
+                .filter(node -> !node.isCoordinator())
+                .toList();
     }
 
     Map<SimulatedNode, FakeDisk> copyCoordinatorDisks() {
@@ -111,7 +113,8 @@ final class RecoveryScript {
     void sendRecovery(Consumer<AdminReply> callback) {
         sendRequest(
                 AdminRequest.newBuilder()
-                        .setRecoverCoordinators(RecoverCoordinatorsRequest.newBuilder().setCaller("operator")),
+                        .setRecoverCoordinators(
+                                RecoverCoordinatorsRequest.newBuilder().setCaller("operator")),
                 callback);
     }
 
@@ -126,12 +129,17 @@ final class RecoveryScript {
     }
 
     OutcomeStatus runCommand(Command command) {
-        return runRequest(AdminRequest.newBuilder().setCommand(command)).getCommand().getOutcome().getStatus();
+        return runRequest(AdminRequest.newBuilder().setCommand(command))
+                .getCommand()
+                .getOutcome()
+                .getStatus();
     }
 
     void requireOk(Command command) {
         AdminReply reply = runRequest(AdminRequest.newBuilder().setCommand(command));
-        assertThat(reply.getCommand().getOutcome().getStatus()).as("%s", reply).isEqualTo(OutcomeStatus.OUTCOME_STATUS_OK);
+        assertThat(reply.getCommand().getOutcome().getStatus())
+                .as("%s", reply)
+                .isEqualTo(OutcomeStatus.OUTCOME_STATUS_OK);
     }
 
     StatusReply readStatus() {
@@ -147,7 +155,9 @@ final class RecoveryScript {
     void waitForJobs() {
         simulation.waitWhile(() -> {
             cluster.getScheduler().runFor(200);
-            return Optional.of(readStatus()).filter(status -> status.getActiveJobsCount() > 0).map(Object::toString);
+            return Optional.of(readStatus())
+                    .filter(status -> status.getActiveJobsCount() > 0)
+                    .map(Object::toString);
         });
     }
 
@@ -165,10 +175,12 @@ final class RecoveryScript {
         for (int key = 0; key < KEY_COUNT; key++) {
             ByteString encoded = encodeKey(key);
             long minValue = acknowledgedValues[key];
-            DataResult result = simulation.awaitResult(callback ->
-                    reader.client().execute(OperationKind.OPERATION_KIND_GET, encoded, ByteString.EMPTY, TIMEOUT_MS, callback));
+            DataResult result = simulation.awaitResult(callback -> reader.client()
+                    .execute(OperationKind.OPERATION_KIND_GET, encoded, ByteString.EMPTY, TIMEOUT_MS, callback));
             assertThat(result.status()).as("key %d: %s", key, result.reason()).isEqualTo(DataResult.Status.OK);
-            assertThat(Long.parseLong(result.value().toStringUtf8())).as("key %d", key).isGreaterThanOrEqualTo(minValue);
+            assertThat(Long.parseLong(result.value().toStringUtf8()))
+                    .as("key %d", key)
+                    .isGreaterThanOrEqualTo(minValue);
         }
         reader.process().crash();
     }
@@ -187,7 +199,8 @@ final class RecoveryScript {
                     ? null
                     : cluster.findShardLeader(shard).orElseThrow().findShardState(shard);
             for (int chunk = 0; chunk < view.getTopology().getChunkCount(); chunk++) {
-                if (state == null || (state.getOwnership().findOwnedExtent(chunk) != null) != (view.getOwner(chunk) == shard)) {
+                if (state == null
+                        || (state.getOwnership().findOwnedExtent(chunk) != null) != (view.getOwner(chunk) == shard)) {
                     return Optional.of("shard " + shard + " disagrees with the map on chunk " + chunk);
                 }
             }

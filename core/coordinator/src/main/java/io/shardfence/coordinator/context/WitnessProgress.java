@@ -1,7 +1,6 @@
 package io.shardfence.coordinator.context;
 
 import io.shardfence.coordinator.state.ClusterState;
-import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.wire.Blocker;
 import io.shardfence.protocol.wire.Command;
@@ -41,7 +40,8 @@ public record WitnessProgress(LeaderContext context) {
         for (int shard : getShards()) {
             acceptedCount += hasAccepted(shard, timeUs) ? 1 : 0;
         }
-        return context.rules().isWitnessQuorum(acceptedCount, getShards().size()) && !context.state().isRolledBack();
+        return context.rules().isWitnessQuorum(acceptedCount, getShards().size())
+                && !context.state().isRolledBack();
     }
 
     /** Returns {@code hold} as an operator may see it. */

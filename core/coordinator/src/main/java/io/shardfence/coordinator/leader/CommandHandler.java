@@ -212,8 +212,7 @@ final class CommandHandler {
 
     private void onLogged(AdminCall call, CommandReply reply) {
         Command command = call.getRequest().getCommand();
-        if (!call.isAnswered()
-                && (WitnessProgress.needsWitnesses(command, reply.getOutcome()) || isDraining(reply))) {
+        if (!call.isAnswered() && (WitnessProgress.needsWitnesses(command, reply.getOutcome()) || isDraining(reply))) {
             unwitnessedCalls.put(
                     call, new WitnessWait(reply.getReplayed(), context.state().getTimeUs()));
         } else {
@@ -262,8 +261,7 @@ final class CommandHandler {
         boolean waits = switch (command.getKindCase()) {
             case STOP -> command.getStop().getWaitCleanup() && reply.getSafeToSnapshot();
             case ABORT -> command.getAbort().getWaitCleanup();
-            case RECORD_BACKUP ->
-                command.getRecordBackup().getEvent() == BackupEvent.BACKUP_EVENT_BEGIN;
+            case RECORD_BACKUP -> command.getRecordBackup().getEvent() == BackupEvent.BACKUP_EVENT_BEGIN;
             case BEGIN_RESTORE, FINISH_RESTORE, ABANDON_RESTORE, FINALIZE_UPGRADE -> true;
             default -> false;
         };

@@ -1,8 +1,4 @@
 package io.shardfence.coordinator.leader;
-import io.shardfence.protocol.wire.ShardStatus;
-import io.shardfence.protocol.wire.ShardInfo;
-import io.shardfence.protocol.Groups;
-import java.util.List;
 
 import io.shardfence.coordinator.balance.Balancer;
 import io.shardfence.coordinator.balance.ChunkRepair;
@@ -52,7 +48,9 @@ import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.ServerHeartbeat;
 import io.shardfence.protocol.wire.Settings;
+import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.ShardReport;
+import io.shardfence.protocol.wire.ShardStatus;
 import io.shardfence.protocol.wire.TokenRedemption;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -328,7 +326,8 @@ public final class Leader implements StateListener {
 
     /** A group that is too small or has lost entries refuses every token, because it could grant a used one again. */
     public void redeemToken(int node, TokenRedemption request) {
-        if (!CoordinatorTokens.canGrantTokens(context.replica().getVoters().size()) || context.state().isRolledBack()) {
+        if (!CoordinatorTokens.canGrantTokens(context.replica().getVoters().size())
+                || context.state().isRolledBack()) {
             sendTokenReply(node, request, false);
         } else if (proposedRedemptions.add(request)) {
             proposer.submitAction(CoordinatorAction.newBuilder().setRedeemToken(request), result -> {

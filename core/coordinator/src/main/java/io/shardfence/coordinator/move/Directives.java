@@ -1,6 +1,5 @@
 package io.shardfence.coordinator.move;
 
-import io.shardfence.protocol.wire.RestoreRecord;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.state.Copy;
 import io.shardfence.protocol.ChunkSpace;
@@ -8,6 +7,7 @@ import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.wire.CopyDirective;
 import io.shardfence.protocol.wire.Directive;
 import io.shardfence.protocol.wire.MovePhase;
+import io.shardfence.protocol.wire.RestoreRecord;
 import io.shardfence.protocol.wire.Topology;
 import java.util.Collection;
 

@@ -67,7 +67,14 @@ public record QueryHandler(LeaderContext context, StatusQueries status, JobQueri
             case TIMELINE ->
                 () -> reply.setTimeline(TimelineReply.newBuilder().addAllEvents(state.timeline.getEvents()));
             case TOPOLOGY -> () -> reply.setTopology(state.getTopology()).setMapVersion(state.getMapVersion());
-            case COMMAND, STEP_DOWN, RECOVER_COORDINATORS, ROUTE_PAGE, CLUSTER_HEALTH, CAN_RESTART, CAN_RESTART_DOMAIN, KIND_NOT_SET ->
+            case COMMAND,
+                    STEP_DOWN,
+                    RECOVER_COORDINATORS,
+                    ROUTE_PAGE,
+                    CLUSTER_HEALTH,
+                    CAN_RESTART,
+                    CAN_RESTART_DOMAIN,
+                    KIND_NOT_SET ->
                 throw new IllegalArgumentException(request.getKindCase() + " is not a query of the leader's state");
         };
     }

@@ -79,7 +79,8 @@ final class MapRebuilder {
                     .filter(shard -> !inventories.containsKey(shard))
                     .toList();
             if (!missingShards.isEmpty()) {
-                pacer.takeDueTargets(missingShards.stream(), env.scheduler().getNowMs()).forEach(this::sendFence);
+                pacer.takeDueTargets(missingShards.stream(), env.scheduler().getNowMs())
+                        .forEach(this::sendFence);
                 return new Progress.Waiting<>(
                         "waiting for the shards " + Progress.formatList(missingShards) + " to log the new history");
             }

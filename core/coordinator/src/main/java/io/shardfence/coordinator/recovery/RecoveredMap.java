@@ -57,12 +57,15 @@ record RecoveredMap(short[] owners, FinishRecovery finish) {
             ChunkSpace space = new ChunkSpace(topology.getChunkCount());
             return new Progress.Refused<>("the shards contradict each other: "
                     + (unowned.isEmpty() ? "" : "no shard owns the positions " + describeRanges(space, unowned) + "; ")
-                    + (disputed.isEmpty() ? "" : "several shards own the positions " + describeRanges(space, disputed) + "; ")
+                    + (disputed.isEmpty()
+                            ? ""
+                            : "several shards own the positions " + describeRanges(space, disputed) + "; ")
                     + "save each shard's rows with `salvage`, and import them into a new cluster");
         }
         return new Progress.Done<>(new RecoveredMap(
                 owners,
-                finish.setMapVersion(finish.getMapVersion() + RecoveredTopology.VERSION_GAP).build()));
+                finish.setMapVersion(finish.getMapVersion() + RecoveredTopology.VERSION_GAP)
+                        .build()));
     }
 
     /** A shard without a directive takes its initial chunks with the first one. One that has missed a split has fewer, larger chunks. */
@@ -79,7 +82,8 @@ record RecoveredMap(short[] owners, FinishRecovery finish) {
         finish.setMapVersion(Math.max(finish.getMapVersion(), inventory.getMapVersion()))
                 .setTimeUs(Math.max(finish.getTimeUs(), fence.getTimeUs()))
                 .setScrubRequestCount(Math.max(finish.getScrubRequestCount(), fence.getScrubRequestCount()));
-        if (inventory.getRowVersioning().getVersion() > finish.getRowVersioning().getVersion()) {
+        if (inventory.getRowVersioning().getVersion()
+                > finish.getRowVersioning().getVersion()) {
             finish.setRowVersioning(inventory.getRowVersioning().toBuilder().clearOtherMarkers());
         }
         // A directive of release 0.6.2 or an earlier one has only the token.
@@ -107,7 +111,8 @@ record RecoveredMap(short[] owners, FinishRecovery finish) {
                 } else if (moveId != 0) {
                     unappliedMoves.add(moveId);
                 }
-                if (copy.getState() == CopyState.COPY_STATE_FROZEN || copy.getState() == CopyState.COPY_STATE_PREPARED) {
+                if (copy.getState() == CopyState.COPY_STATE_FROZEN
+                        || copy.getState() == CopyState.COPY_STATE_PREPARED) {
                     receiptedMoves.add(moveId);
                 }
             }

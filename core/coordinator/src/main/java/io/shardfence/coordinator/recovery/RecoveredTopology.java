@@ -24,7 +24,8 @@ final class RecoveredTopology {
     /** {@code own} is the topology of the coordinators' state, or else of the cluster file. */
     static Progress<BeginRecovery.Builder> planRecovery(
             Survey.Result survey, ClusterSpec clusterFile, Topology own, RandomGenerator random) {
-        List<NodeInfo> coordinators = listNodes(own, NodeRole.NODE_ROLE_COORDINATOR).toList();
+        List<NodeInfo> coordinators =
+                listNodes(own, NodeRole.NODE_ROLE_COORDINATOR).toList();
         // No job outlives the recovery, and a lost abort may have ended a removal or a drain.
         List<NodeInfo> servers = listNodes(survey.topology(), NodeRole.NODE_ROLE_SERVER)
                 .map(server -> server.toBuilder().clearLeaving().build())
@@ -63,7 +64,8 @@ final class RecoveredTopology {
                 .setHistory(child)
                 .setSpec(clusterFile.toBuilder().setTopology(topology))
                 .setLastNodeId(Math.max(
-                        Topologies.getMaxNodeId(survey.topology()), Topologies.getMaxNodeId(clusterFile.getTopology()))));
+                        Topologies.getMaxNodeId(survey.topology()),
+                        Topologies.getMaxNodeId(clusterFile.getTopology()))));
     }
 
     private static Stream<NodeInfo> listNodes(Topology topology, NodeRole role) {

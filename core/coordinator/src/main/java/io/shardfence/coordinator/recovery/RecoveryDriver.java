@@ -42,7 +42,10 @@ public final class RecoveryDriver {
 
     /** {@code addressListener} receives servers that the coordinator's own topology may lack. */
     public record Host(
-            Environment env, CoordinatorRules rules, ClusterSpec clusterFile, Consumer<List<NodeInfo>> addressListener) {}
+            Environment env,
+            CoordinatorRules rules,
+            ClusterSpec clusterFile,
+            Consumer<List<NodeInfo>> addressListener) {}
 
     public RecoveryDriver(Host host, Replica replica, Supplier<@Nullable ClusterState> appliedState) {
         this.host = host;
@@ -121,7 +124,8 @@ public final class RecoveryDriver {
         ClusterState state = appliedState.get();
         if (state == null || !state.recovery.isUnfinished()) {
             rebuilder = null;
-        } else if (rebuilder == null || rebuilder.getHistoryId() != state.getTopology().getHistoryId()) {
+        } else if (rebuilder == null
+                || rebuilder.getHistoryId() != state.getTopology().getHistoryId()) {
             rebuilder = new MapRebuilder(host.env(), state.getTopology(), this::proposeStep);
         }
         return rebuilder;
@@ -129,9 +133,10 @@ public final class RecoveryDriver {
 
     private boolean proposeStep(RecoveryStep.Builder step) {
         ClusterState state = appliedState.get();
-        ClusterClock clock =
-                new ClusterClock(host.env().scheduler(), host.rules(), replica, () -> state == null ? 0 : state.getTimeUs());
-        CoordinatorAction action = CoordinatorAction.newBuilder().setRecoveryStep(step).build();
+        ClusterClock clock = new ClusterClock(
+                host.env().scheduler(), host.rules(), replica, () -> state == null ? 0 : state.getTimeUs());
+        CoordinatorAction action =
+                CoordinatorAction.newBuilder().setRecoveryStep(step).build();
         return replica.getTerm() == term && replica.propose(Proposer.encodeEntry(clock, List.of(action)), null);
     }
 
@@ -140,7 +145,8 @@ public final class RecoveryDriver {
         proposedHistoryId = 0;
         RecoverCoordinatorsReply result = state.recovery.getRecord().getResult();
         if (!unconfirmedShards.isEmpty()) {
-            return createWaitReply("waiting for the shards " + Progress.formatList(unconfirmedShards) + " to accept or refuse the coordinators");
+            return createWaitReply("waiting for the shards " + Progress.formatList(unconfirmedShards)
+                    + " to accept or refuse the coordinators");
         }
         if (!state.recovery.getRecord().hasResult()) {
             return createRefusal("every shard accepts these coordinators, so there is nothing to recover");
@@ -158,7 +164,8 @@ public final class RecoveryDriver {
         if (progress instanceof Progress.Refused<?> refused) {
             return createRefusal(refused.reason());
         }
-        return createWaitReply(progress instanceof Progress.Waiting<?> waiting ? waiting.reason() : "logging the new history");
+        return createWaitReply(
+                progress instanceof Progress.Waiting<?> waiting ? waiting.reason() : "logging the new history");
     }
 
     private static AdminReply.Builder createWaitReply(String reason) {

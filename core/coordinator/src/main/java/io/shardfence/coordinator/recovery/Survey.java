@@ -54,7 +54,11 @@ final class Survey {
     }
 
     void onAnswer(int server, ServerSurvey survey) {
-        answers.put(server, new Answer(survey.toBuilder().clearTopology().build(), env.scheduler().getNowMs()));
+        answers.put(
+                server,
+                new Answer(
+                        survey.toBuilder().clearTopology().build(),
+                        env.scheduler().getNowMs()));
         long historyId = survey.getHistory().getId();
         if (Recoveries.TOPOLOGY_ORDER.compare(survey.getTopology(), getLatest(historyId)) > 0) {
             latestByHistory.put(historyId, survey.getTopology());
@@ -115,16 +119,21 @@ final class Survey {
         return new Progress.Done<>(new Result(
                 historyId,
                 topology,
-                surveys.stream().mapToLong(ServerSurvey::getHistoryNumber).reduce(topology.getHistoryNumber(), Math::max),
+                surveys.stream()
+                        .mapToLong(ServerSurvey::getHistoryNumber)
+                        .reduce(topology.getHistoryNumber(), Math::max),
                 surveys.stream().mapToInt(ServerSurvey::getChunkCount).reduce(topology.getChunkCount(), Math::max),
- surveys.stream().mapToInt(ServerSurvey::getClusterVersion).reduce(topology.getClusterVersion(), Math::max)));
+                surveys.stream()
+                        .mapToInt(ServerSurvey::getClusterVersion)
+                        .reduce(topology.getClusterVersion(), Math::max)));
     }
 
     /** A server of a parent history has missed an earlier recovery or restore, and counts for nothing. */
     private Set<Long> listCurrentHistories() {
         Set<Long> ids = new TreeSet<>();
         answers.values().forEach(answer -> ids.add(answer.survey().getHistory().getId()));
-        answers.values().forEach(answer -> ids.remove(answer.survey().getHistory().getParentId()));
+        answers.values()
+                .forEach(answer -> ids.remove(answer.survey().getHistory().getParentId()));
         ids.remove(0L);
         return ids;
     }

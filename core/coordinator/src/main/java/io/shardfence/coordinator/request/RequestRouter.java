@@ -1,8 +1,4 @@
 package io.shardfence.coordinator.request;
-import io.shardfence.protocol.wire.OutcomeStatus;
-import io.shardfence.protocol.wire.RecoverCoordinatorsRequest;
-import java.util.function.Function;
-import java.util.Optional;
 
 import io.shardfence.coordinator.context.AdminCall;
 import io.shardfence.coordinator.context.QueryTask;
@@ -23,6 +19,8 @@ import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.Outcome;
+import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.RecoverCoordinatorsRequest;
 import io.shardfence.protocol.wire.StepDownReply;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.raft.Replica;
@@ -32,6 +30,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -159,9 +158,11 @@ public final class RequestRouter {
             NodeLiveness liveness,
             Supplier<LocalReplica> local,
             Supplier<Topology> topology,
-            NodeHistory history, Supplier<Optional<String>> bootstrapWait, Function<RecoverCoordinatorsRequest, AdminReply.Builder> recovery) {
+            NodeHistory history,
+            Supplier<Optional<String>> bootstrapWait,
+            Function<RecoverCoordinatorsRequest, AdminReply.Builder> recovery) {
         this.recovery = recovery;
-this.bootstrapWait = bootstrapWait;
+        this.bootstrapWait = bootstrapWait;
         this.history = history;
         this.env = env;
         this.liveness = liveness;
@@ -238,7 +239,9 @@ this.bootstrapWait = bootstrapWait;
         Leader leader = local.get().getLeader();
         int leaderNode = replica.getLeader();
         call.recoveryWait = null;
-        if (call.request.hasRecoverCoordinators() && !call.isAnswered() && (leaderNode == 0 || leaderNode == env.nodeId())) {
+        if (call.request.hasRecoverCoordinators()
+                && !call.isAnswered()
+                && (leaderNode == 0 || leaderNode == env.nodeId())) {
             pollRecovery(call);
             return;
         }

@@ -52,7 +52,8 @@ final class RequestValidator {
             case KIND_NOT_SET -> problems.checkCondition(false, "the request has no kind that this version knows");
             case STEP_DOWN -> commands.checkText("caller", request.getStepDown().getCaller());
             case STATUS, UPGRADE, SHARDS, CLUSTER_HEALTH, RULES, TIMELINE, TOPOLOGY -> {}
-            case RECOVER_COORDINATORS -> commands.checkText("caller", request.getRecoverCoordinators().getCaller());
+            case RECOVER_COORDINATORS ->
+                commands.checkText("caller", request.getRecoverCoordinators().getCaller());
         }
         String unknownField = UnknownFields.findField(request);
         problems.checkCondition(

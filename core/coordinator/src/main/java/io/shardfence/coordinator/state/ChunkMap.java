@@ -168,7 +168,8 @@ public final class ChunkMap {
         for (int offset = 0; offset < owners.size(); offset += pageBytes) {
             store.put(
                     StoreKeys.MAP_PAGE.createKey(firstChunk / PAGE_CHUNK_COUNT + offset / pageBytes),
-                    owners.substring(offset, Math.min(owners.size(), offset + pageBytes)).toByteArray());
+                    owners.substring(offset, Math.min(owners.size(), offset + pageBytes))
+                            .toByteArray());
         }
     }
 

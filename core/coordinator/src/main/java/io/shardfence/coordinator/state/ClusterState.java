@@ -144,7 +144,8 @@ public final class ClusterState implements CoordinatorView {
 
     public void saveCheckpoint() {
         map.saveDirtyPages();
-        context.store.put(StoreKeys.CHECKPOINT.createKey(), createCheckpoint().build().toByteArray());
+        context.store.put(
+                StoreKeys.CHECKPOINT.createKey(), createCheckpoint().build().toByteArray());
     }
 
     CoordinatorCheckpoint.Builder createCheckpoint() {

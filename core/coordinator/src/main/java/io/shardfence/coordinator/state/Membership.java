@@ -1,6 +1,5 @@
 package io.shardfence.coordinator.state;
 
-import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.ReplicaPlacement;

@@ -53,7 +53,10 @@ public final class RecoveryActions {
         if (step.hasFinish()) {
             return finishRecovery(step.getFinish());
         }
-        ChunkMap.storeOwners(context.store, step.getMapPart().getFirstChunk(), step.getMapPart().getOwners());
+        ChunkMap.storeOwners(
+                context.store,
+                step.getMapPart().getFirstChunk(),
+                step.getMapPart().getOwners());
         return state;
     }
 
@@ -122,7 +125,8 @@ public final class RecoveryActions {
                 .setMapVersion(mapVersion)
                 .setMovesCompleted(finish.getCommittedMovesCount())
                 .setMovesAborted(finish.getAbortedMoveCount());
-        if (finish.getRowVersioning().getVersion() > checkpoint.getRowVersioning().getVersion()) {
+        if (finish.getRowVersioning().getVersion()
+                > checkpoint.getRowVersioning().getVersion()) {
             checkpoint.setRowVersioning(finish.getRowVersioning());
         }
         if (finish.getRestore().getVersion() > checkpoint.getRestore().getVersion()) {

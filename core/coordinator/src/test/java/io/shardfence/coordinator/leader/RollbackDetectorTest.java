@@ -9,7 +9,6 @@ import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeDisk;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.AdminRequest;
-import io.shardfence.protocol.wire.BackupEvent;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.ClusterSpec;
 import io.shardfence.protocol.wire.Command;
@@ -17,7 +16,6 @@ import io.shardfence.protocol.wire.Directive;
 import io.shardfence.protocol.wire.LegacyPlacement;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.OutcomeStatus;
-import io.shardfence.protocol.wire.RecordBackupCommand;
 import io.shardfence.protocol.wire.Settings;
 import io.shardfence.protocol.wire.StartCommand;
 import io.shardfence.protocol.wire.StatusReply;
@@ -52,7 +50,10 @@ class RollbackDetectorTest {
         Command addition = Commands.createNodeChange(
                 "add", ChangeNodeCommand.newBuilder().setNode(Specs.createNode(99, NodeRole.NODE_ROLE_SERVER)));
         assertThat(cluster.runCommand(addition).getOutcome().getReason()).isEqualTo(ClusterState.ROLLBACK_REASON);
-        assertThat(cluster.runCommand(Commands.createStop("backup")).getOutcome().getReason()).isEqualTo(ClusterState.ROLLBACK_REASON);
+        assertThat(cluster.runCommand(Commands.createStop("backup"))
+                        .getOutcome()
+                        .getReason())
+                .isEqualTo(ClusterState.ROLLBACK_REASON);
     }
 
     /** Volume snapshots under a hold, with the coordinators' first. */

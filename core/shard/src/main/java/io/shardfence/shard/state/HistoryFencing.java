@@ -34,7 +34,10 @@ public final class HistoryFencing {
                 .getOwnedRanges()
                 .forEach(range -> inventory.addOwnedBounds(range.getStart()).addOwnedBounds(range.getEnd()));
         for (Copy copy : state.getCopies().getAll()) {
-            inventory.addCopiesBuilder().setDirective(copy.toStored().getDirective()).setState(copy.getState());
+            inventory
+                    .addCopiesBuilder()
+                    .setDirective(copy.toStored().getDirective())
+                    .setState(copy.getState());
         }
         return inventory.build();
     }

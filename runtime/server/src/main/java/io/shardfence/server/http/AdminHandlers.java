@@ -72,7 +72,8 @@ record AdminHandlers(ClusterClient client, Supplier<List<WaitingGroup>> waitingG
                     .build();
         } else if (request.hasRecoverCoordinators()) {
             AdminRequest.Builder stamped = request.toBuilder();
-            stamped.getRecoverCoordinatorsBuilder().setCaller(formatCaller(request.getRecoverCoordinators().getCaller(), clientHost));
+            stamped.getRecoverCoordinatorsBuilder()
+                    .setCaller(formatCaller(request.getRecoverCoordinators().getCaller(), clientHost));
             return stamped.build();
         } else if (!request.hasCommand()) {
             return request;
