@@ -109,11 +109,13 @@ public final class RowFormat {
         return hasMarker(buffer) ? decodeVersion(buffer) : legacy.decodeVersion(stored);
     }
 
-    /** Returns the check of a shard's whole store, whose own keys begin at {@code keyOffset}. Only rows have a checksum. */
+    /** Returns the check of a shard's whole store, whose own keys begin at {@code keyOffset}. Only rows have a checksum. It requires
+     * no marker, because after a restart an ingested file can be ahead of the entry that brings its donor's markers. */
     public RowCheck createStoreCheck(int keyOffset) {
+        RowFormat lenient = withChecksumMarkers(checksumMarkers.toBuilder().clearRequired());
         return (key, value) -> key.length <= keyOffset
                 || key[keyOffset] != StoreKeys.ROW
-                || computeFingerprint(key, keyOffset + StoreKeys.ID_PREFIX_BYTES, value) != DAMAGED;
+                || lenient.computeFingerprint(key, keyOffset + StoreKeys.ID_PREFIX_BYTES, value) != DAMAGED;
     }
 
     boolean isIntact(byte[] rowKey, byte[] stored) {

@@ -90,6 +90,19 @@ class RowFormatTest {
     }
 
     @Test
+    void rebuildSendsIngestedRowsWhoseMarkerTheReplayHasYetToBring() {
+        byte[] rowKey = StoreKeys.encodeRow(1, ROW);
+        byte[] stored = encodeValue(createFormat(0, true, MARKER), ByteString.copyFromUtf8("value"));
+
+        assertThat(createFormat(0, true).createStoreCheck(0).checkRow(rowKey, ByteBuffer.wrap(stored)))
+                .isTrue();
+        assertThat(createFormat(0, true, MARKER)
+                        .createStoreCheck(0)
+                        .checkRow(rowKey, ByteBuffer.wrap(flipBit(stored, 0))))
+                .isFalse();
+    }
+
+    @Test
     void moveBringsTheDonorsMarkerAndItsLegacyRows() {
         ScriptedShard donor = new ScriptedShard(0);
         donor.writeRows(4, "legacy");

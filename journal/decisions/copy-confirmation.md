@@ -1,0 +1,49 @@
+# A second replica confirms each batch of a copy
+
+## Problem
+
+[Row checksums](row-checksums.md) cannot show a row that is absent, or present in an older version. A move read one replica and then deleted all three.
+`WrongRowTest.withoutTheConfirmationAMoveLosesARowThatItsExporterLacks` still shows the loss, with the rule switched off.
+
+## Options
+
+Compared by reasoning; only the last was built. `confirmation.pml` has it, and races for three of the mistakes below.
+
+| Option | Reads of each row | Verdict |
+|---|---|---|
+| Scrub the copy's ranges before the commit | 4 | Compares what the replicas hold later, not what was sent. |
+| Compare the recipient with a second donor replica under the freeze | 3 | The only moment at which both stand still, but users wait for a read of the whole copy. |
+| A second replica digests the file's range afterwards | 2 | Every write in between is a false mismatch (`confirmer-reads-later`). Excluding the changed keys needs a second round, and the exporter's hash of every row. |
+| **A log entry names two replicas, which both read as of that entry** | 2 | Chosen |
+
+The confirmer runs the export's own loop without the file, so it ends at the same row without being told where, and both run at once. The digest is a sum of hashes of the stored checksums.
+
+A batch is sent only after its confirmation. Sending first would hide the latency, but the recipient's cursor would then need to say how far it is confirmed, since it is all that a new leader knows.
+The entry also replaces the request's applied index and leadership id, with which a follower used to prove that it was current.
+
+## What it nearly got wrong
+
+- **The freeze.** A new leader guessed that the recipient was at the beginning, and built that batch. With a confirmation in it, the guess would have delayed a frozen chunk. It now asks for the cursor first.
+- **The changes.** Confirming them would put a follower into every freeze. But a changed row that the leader has lost would be sent as a delete. The record of a changed key, which is derived from the log, now holds a checksum of what was written. A row that differs from it is damage,
+  unless the record has a later index by then, in which case a later batch sends and checks the key again.
+- **A replica's copy agrees with it** (`copy-confirms-source`). Replies carry the scrub's origin, and the leader repeats the batch with another confirmer if there is an independent one.
+- **The follower's delay.** It collects entries for 40 ms before it applies them, which would have been added to every batch. The leader's request now ends that delay.
+- **A lagging confirmer.** A silent exporter is replaced after 1 s by the leader itself. Nobody can replace the last confirmer, so one that was late before gets 10 s.
+
+## After a mismatch
+
+The first plan restarted the copy under a new id. That discards only confirmed rows, of which a reshard may have terabytes, since the differing batch never left. So the copy just stops at its cursor, and the range becomes a
+[dispute](disputed-ranges.md). Asking the third replica and going on would be right too, but the commit would then delete the evidence of a faulty machine.
+
+## Rebuilds
+
+The source checks every row's checksum, in its export and before the receiver discards anything. A missing row is harder: a snapshot takes hours, and no third replica holds the state of its index for that long.
+So the scrub never lets a source and its copy outvote the third (`copy-outvotes-original`), and a rebuilt replica now asks for a pass at once, instead of within two weeks. That costs three more reads of the shard, under the pacer.
+
+It is a race, not a proof: a second replica move that removes the last good replica before the pass gets there loses the row. Comparing the learner before its promotion would close that, and is not built.
+The model also shows that a missing row, a rebuild from that replica, and a flipped row on the third leave no right copy. That takes two faulty machines.
+
+## Cost
+
+Each batch of a scan takes one more entry in the donor's log, and two messages. The CPU time is in [row-checksums.md](row-checksums.md#cost). The confirmer charges its disk pacer with uncompressed bytes, since it writes no file that would tell the others.
+Delete records, which only incremental backups use, are not confirmed.
