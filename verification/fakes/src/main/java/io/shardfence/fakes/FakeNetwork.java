@@ -217,7 +217,7 @@ public final class FakeNetwork {
     private boolean completeHandshake(int sender, HistoryStatus status, int receiver, FakePort receiverPort) {
         boolean isAccepted = receiverPort.acceptPeerStatus(sender, status);
         FakePort senderPort = ports.get(sender);
-        FakeLink link = getLink(receiver, sender);
+        FakeLink link = getLink(/* sender= */ receiver, /* receiver= */ sender);
         if (senderPort != null
                 && link.blockCount == 0
                 && !(isAccepted && senderPort.hasPeerStatus(receiver, receiverPort.getHistoryStatus()))) {
