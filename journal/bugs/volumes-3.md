@@ -33,4 +33,6 @@ new log. It now refuses such a snapshot until a leader confirms the divergence. 
 
 **Tests.** `DivergenceTest`, `RandomRestoreRun`, and `trusted-volumes` in `branches.pml`. The model has the choice of the history, but no replica without state.
 
-**Expected to fail.** `DivergenceTest.groupWhoseLatestVolumeIsFromARebuildResumesByItself`.
+**With markers.** `restore --volumes` supplies the fact that the disks lack: entries from after the window are given up. Each [marked replica](../decisions/volume-markers.md) then counts towards its own majority, so the two
+others resume without the one from the rebuild, and rebuild it. The test is `DivergenceTest.restoredGroupWhoseLatestVolumeIsFromARebuildResumesByItself`, and the race is `rebuilding-volume-counts`.
+If a rebuild in the window leaves no such majority, the start that ends the window exits 3.

@@ -7,7 +7,7 @@ from blackbox.record import Attempt, Json, Record
 ANSWER_LIMIT_S = 30.0
 # Status: (HTTP status, exit code).
 CODES = {"ok": (200, 0), "released": (409, 4), "retryable": (503, 75), "not_found": (404, 3), "invalid": (400, 2)}
-CODES |= dict.fromkeys(("too_late", "id_conflict", "rejected"), (409, 3))
+CODES |= dict.fromkeys(("too_late", "id_conflict", "rejected", "inconsistent_volumes"), (409, 3))
 
 
 def get_decided_attempts(record: Record, *kinds: str) -> list[Attempt]:
@@ -50,6 +50,9 @@ def check_answers(record: Record) -> Iterator[str]:
             yield f"no answer within {ANSWER_LIMIT_S} s, but after {duration_s:.2f} s: {attempt}"
         if attempt.reply:
             is_released = attempt.status == "ok" and attempt.reply.get("safe_to_snapshot") is False
-            expected_code = CODES["released" if is_released else attempt.status][attempt.node == "cli"]
+            status = "released" if is_released else attempt.status
+            if attempt.outcome.get("volumes_consistent") is False:
+                status = "inconsistent_volumes"
+            expected_code = CODES[status][attempt.node == "cli"]
             if attempt.code != expected_code:
                 yield f"expected code {expected_code}: {attempt}"

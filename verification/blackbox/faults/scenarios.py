@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from contextlib import ExitStack
 
-from blackbox.faults import damage, dead_server, disks, membership, overload, quorum_loss, transfers
+from blackbox.faults import damage, dead_server, disks, membership, overload, quorum_loss, snapshot_window, transfers
 from blackbox.faults.injector import Injector
 from blackbox.faults.replica_reads import read_replicas
 
@@ -55,6 +55,12 @@ def run_disks(injector: Injector, _: ExitStack) -> None:
             disks.empty_disk(injector, role)
             disks.replace_disk(injector, role, "old")
             disks.replace_disk(injector, role, "empty")
+
+
+def run_snapshot_window(injector: Injector, _: ExitStack) -> None:
+    for role in ROLES:
+        snapshot_window.restore_one_volume(injector, role)
+    snapshot_window.cut_power(injector)
 
 
 def run_dead_voter(injector: Injector, _: ExitStack) -> None:
@@ -174,4 +180,5 @@ SCENARIOS: dict[str, Callable[[Injector, ExitStack], None]] = {
     "no-quorum": lambda injector, _: quorum_loss.lose_quorum(injector),
     "overload": lambda injector, _: overload.overload_cluster(injector),
     "shard-quorum": run_shard_quorum,
+    "snapshot-window": run_snapshot_window,
 }

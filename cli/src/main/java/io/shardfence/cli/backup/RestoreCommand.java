@@ -60,6 +60,9 @@ public final class RestoreCommand extends ChangeCommand {
     private boolean unpinned;
 
     @Mixin
+    private VolumeRestoreOptions volumeOptions;
+
+    @Mixin
     private StopIdOption stopIdOption;
 
     @Mixin
@@ -68,9 +71,9 @@ public final class RestoreCommand extends ChangeCommand {
     @Override
     protected int runCommand(AdminClient admin) throws IOException, InterruptedException {
         stopIdOption.requireDirectory(directory);
-        if (Collections.frequency(List.of(abandon, directory != null, discard || repositoryOptions.isPresent()), true)
+        if (Collections.frequency(List.of(abandon, directory != null, discard || repositoryOptions.isPresent(), volumeOptions.isPresent()), true)
                 != 1) {
-            throw new IllegalArgumentException("give one of DIR, --repository, --discard and --abandon");
+            throw new IllegalArgumentException("give one of DIR, --repository, --volumes, --discard and --abandon");
         } else if (acceptDataLoss && !abandon) {
             throw new IllegalArgumentException("--accept-data-loss needs --abandon");
         } else if (unpinned && !repositoryOptions.isPresent()) {
@@ -78,6 +81,10 @@ public final class RestoreCommand extends ChangeCommand {
         } else if (discard && repositoryOptions.hasBackupId()) {
             throw new IllegalArgumentException(
                     "--discard takes no --backup: it discards the cluster's unfinished restore");
+        }
+        if (volumeOptions.isPresent()) {
+            CommandReply reply = volumeOptions.restoreVolumes(admin, getId("restore"), getTimeout(), this::printNotice);
+            return reportReply(reply, () -> VolumeRestoreOptions.describeOutcome(reply.getOutcome(), this::formatCommand));
         }
         if (discard) {
             return discardRestore(admin);

@@ -9,6 +9,7 @@ import io.shardfence.cli.support.ExitCodes;
 import io.shardfence.cli.support.HoldText;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.Restores;
+import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.StatusReply;
 import io.shardfence.protocol.wire.StopCommand;
@@ -25,7 +26,7 @@ import picocli.CommandLine.Parameters;
         description = {
             "Stop, run a command, confirm that the hold was unbroken, and start again.",
             "The command gets SHARDFENCE_CLUSTER and SHARDFENCE_STOP_ID. The exit code is the command's, unless the"
-                    + " hold was broken, a group's members changed or a restore ran (3), or the outcome of the stop or start is unknown (75)."
+                    + " hold was broken or volume snapshots may not fit together (3), or the outcome of the stop or start is unknown (75)."
         },
         showEndOfOptionsDelimiterInUsageHelp = true)
 public final class HoldWhileCommand extends ClusterCommand {
@@ -40,8 +41,7 @@ public final class HoldWhileCommand extends ClusterCommand {
 
     @Override
     protected int runCommand(AdminClient admin) throws IOException, InterruptedException {
-        StopCommand stop =
-                options.createStop(HOLD_NAME).toBuilder().setWaitCleanup(true).build();
+        StopCommand stop = options.createStop(HOLD_NAME, true);
         String stopId = CommandIds.generateId(HOLD_NAME);
         printNotice("id: " + stopId);
         String releaseCommand = formatCommand(HoldText.formatReleaseArguments(stopId));
@@ -54,19 +54,20 @@ public final class HoldWhileCommand extends ClusterCommand {
             }
             int exitCode = runChild(stopId);
             StatusReply statusAfter = readStatus(admin);
-            boolean areMembersUnchanged = checkMembers(statusBefore, statusAfter);
-            boolean isRestoreUnchanged = checkRestore(statusBefore, statusAfter);
-            boolean isUnbroken = releaseHold(hold);
+            Outcome release = releaseHold(hold);
             if (isJson()) {
                 Map<String, Object> result = new LinkedHashMap<>();
                 result.put("id", stopId);
-                result.put("hold_unbroken", isUnbroken);
-                result.put("members_unchanged", areMembersUnchanged);
-                result.put("restore_unchanged", isRestoreUnchanged);
+                result.put("hold_unbroken", release.getStatus() == OutcomeStatus.OUTCOME_STATUS_OK);
+                result.put("members_unchanged", release.getMembersUnchanged());
+                result.put(
+                        "restore_unchanged",
+                        statusBefore.getRestore().getVersion() == statusAfter.getRestore().getVersion());
+                result.put("volumes_consistent", release.getVolumesConsistent());
                 result.put("exit_code", exitCode);
                 printResult(result, () -> "");
             }
-            return isUnbroken && areMembersUnchanged && isRestoreUnchanged ? exitCode : ExitCodes.REFUSED;
+            return release.getVolumesConsistent() ? exitCode : ExitCodes.REFUSED;
         }
     }
 
@@ -84,44 +85,29 @@ public final class HoldWhileCommand extends ClusterCommand {
     /** The stop has taken effect, so even a refused token leaves the outcome open. */
     private static StatusReply readStatus(AdminClient admin) {
         try {
-            return admin.getStatus();
+            return admin.getBriefStatus();
         } catch (AdminException e) {
             throw new AdminException(Outcomes.createRetryable(
-                    "cannot check the groups' members: " + e.getOutcome().getReason()));
+                    "cannot check for a restore: " + e.getOutcome().getReason()));
         }
     }
 
-    /** Returns whether every group had the same members from {@code before} to {@code after}. */
-    private boolean checkMembers(StatusReply before, StatusReply after) {
-        if (before.getChangingGroupCount() == 0 && after.getMembershipVersion() <= before.getTopologyVersion()) {
-            return true;
-        }
-        printNotice("Discard the command's volume snapshots: nodes or replicas were being added, removed or repaired,"
-                + " so the volumes may not fit together. Repeat the command once `health` exits 0.");
-        return false;
-    }
-
-    /** Returns whether no restore began between {@code before} and {@code after}. */
-    private boolean checkRestore(StatusReply before, StatusReply after) {
-        if (before.getRestore().getVersion() == after.getRestore().getVersion()) {
-            return true;
-        }
-        printNotice("Discard the command's snapshots: a restore began, so they may have only some of its rows.");
-        return false;
-    }
-
-    /** Returns whether the hold was in place until now. */
-    private boolean releaseHold(OwnHold hold) {
+    /** Returns the outcome of the start, which is OK if the hold was in place until now. */
+    private Outcome releaseHold(OwnHold hold) {
         try {
-            hold.releaseUnbrokenHold();
+            Outcome outcome = hold.releaseUnbrokenHold();
             printNotice("The hold was unbroken, and is released.");
-            return true;
+            if (!outcome.getVolumesConsistent()) {
+                printNotice("Discard the command's volume snapshots: " + outcome.getReason()
+                        + ". Repeat the command once `health` exits 0.");
+            }
+            return outcome;
         } catch (AdminException e) {
             if (e.getOutcome().getStatus() == OutcomeStatus.OUTCOME_STATUS_RETRYABLE) {
                 throw e;
             }
             printNotice("Discard the command's snapshots: " + e.getOutcome().getReason());
-            return false;
+            return e.getOutcome();
         }
     }
 }

@@ -46,8 +46,8 @@ public final class OwnHold implements AutoCloseable {
         }
     }
 
-    /** Releases the hold, and throws AdminException unless that proves that it was in effect until now. */
-    public void releaseUnbrokenHold() {
+    /** Returns the outcome of the hold's release, and throws AdminException unless that proves that it was in effect until now. */
+    public Outcome releaseUnbrokenHold() {
         Outcome outcome = admin.releaseStop(getStartId(), stopId).getOutcome();
         released = Outcomes.isRecorded(outcome);
         if (!released) {
@@ -58,6 +58,7 @@ public final class OwnHold implements AutoCloseable {
         } else if (outcome.getStatus() != OutcomeStatus.OUTCOME_STATUS_OK) {
             throw createBrokenHoldFailure();
         }
+        return outcome;
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.shardfence.cli.support.ExitCodes;
 import io.shardfence.cli.support.HoldText;
 import io.shardfence.cli.support.Text;
 import io.shardfence.protocol.Defaults;
+import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.wire.CommandReply;
 import io.shardfence.protocol.wire.Outcome;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,7 @@ public final class StartCommand extends ChangeCommand {
             names = "--stop-id",
             preprocessor = AttachedValue.class,
             paramLabel = "ID",
-            description = "Release only this stop. Exit code 0 shows that its hold was unbroken.")
+            description = "Release only this stop. Exit code 0 shows that its hold was unbroken, and that volume snapshots that it prepared fit together.")
     private @Nullable String stopId;
 
     @Option(names = "--all", description = "Release every current default hold.")
@@ -34,6 +35,11 @@ public final class StartCommand extends ChangeCommand {
     @Override
     protected int runCommand(AdminClient admin) {
         CommandReply reply = releaseHolds(admin);
+        if (Outcomes.hasInconsistentVolumes(reply.getOutcome())) {
+            printResult(reply, () -> describeOutcome(reply.getOutcome()));
+            printNotice("Discard the volume snapshots: " + reply.getOutcome().getReason());
+            return ExitCodes.getExitCode(reply);
+        }
         int exitCode = reportReply(reply, () -> describeOutcome(reply.getOutcome()));
         if (exitCode != ExitCodes.OK && !isJson() && reply.getOutcome().getRemainingHoldsCount() > 0) {
             getErr().println(describeRemainingHolds(reply.getOutcome()));

@@ -21,12 +21,12 @@ final class StopOptions {
                     "Also wait until every shard has dropped the aborted moves, and paused or ended its optional replica move.")
     private boolean waitCleanup;
 
-    StopCommand createStop(String defaultHold) {
-        return StopCommand.newBuilder()
+    StopCommand createStop(String defaultHold, boolean isForVolumeSnapshots) {
+        StopCommand.Builder stop = StopCommand.newBuilder()
                 .setHold(hold == null ? defaultHold : requireNotEmpty("--hold", hold))
                 .setReason(reason)
-                .setWaitCleanup(waitCleanup)
-                .build();
+                .setWaitCleanup(waitCleanup);
+        return isForVolumeSnapshots ? stop.setVolumeSnapshots(true).build() : stop.build();
     }
 
     /** An unset shell variable must not select the default hold, which belongs to someone else. */

@@ -7,6 +7,7 @@ import io.shardfence.cli.support.ClusterOption;
 import io.shardfence.cli.support.ExitCodes;
 import io.shardfence.cli.support.LayoutOptions;
 import io.shardfence.cli.support.Text;
+import io.shardfence.protocol.VolumeRestores;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,9 +55,13 @@ final class UpCommand extends DirectoryCommand {
         Map<String, Object> result = new LinkedHashMap<>();
         result.put("cluster_file", clusterFile);
         result.put("nodes", nodes.stream().map(DirectoryCommand::convertNode).toList());
+        boolean isParked = cluster.awaitsVolumeCommand();
+        if (isParked) {
+            printNotice("Each node waits, because " + VolumeRestores.MARKER_REMEDY + ".");
+        }
         printResult(
                 result,
-                () -> describeNodes(nodes) + "\n\nAll shards serve. To use this cluster:\n  export "
+                () -> describeNodes(nodes) + (isParked ? "\n\nNo shard serves yet." : "\n\nAll shards serve.") + " To use this cluster:\n  export "
                         + ClusterOption.ENVIRONMENT_VARIABLE + "=" + Text.quoteForShell(clusterFile));
         return ExitCodes.OK;
     }

@@ -16,6 +16,9 @@ public final class ExitCodes {
     private ExitCodes() {}
 
     public static int getExitCode(CommandReply reply) {
+        if (Outcomes.hasInconsistentVolumes(reply.getOutcome())) {
+            return REFUSED;
+        }
         return Outcomes.isReleasedStop(reply)
                 ? STOP_RELEASED
                 : getExitCode(reply.getOutcome().getStatus());

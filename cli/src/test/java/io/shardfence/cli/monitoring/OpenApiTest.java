@@ -43,6 +43,8 @@ class OpenApiTest {
         sendPost(200, "/v1/shards", "{'id':'f','count':1}");
         sendPost(200, "/v1/recover", "{'trust_disks':true}");
         sendPost(409, "/v1/recover/coordinators", "{}");
+        sendPost(200, "/v1/recover/resume-history", "{'id':'resume'}");
+        sendPost(409, "/v1/restore/volumes", "{'id':'volumes'}");
         sendPost(200, "/v1/scrub", "{'id':'scrub'}");
         sendPost(200, "/v1/upgrade/finalize", "{'id':'finalize'}");
         sendPost(200, "/v1/backups/{backup}/record", "{'id':'backup','event':'finish'}");

@@ -38,6 +38,7 @@ import io.shardfence.protocol.wire.RecoverCoordinatorsReply;
 import io.shardfence.protocol.wire.RecoverCoordinatorsRequest;
 import io.shardfence.protocol.wire.RecoverReply;
 import io.shardfence.protocol.wire.ReshardCommand;
+import io.shardfence.protocol.wire.ResumeHistoryCommand;
 import io.shardfence.protocol.wire.RulesQuery;
 import io.shardfence.protocol.wire.RulesReply;
 import io.shardfence.protocol.wire.ShardChunksReply;
@@ -160,13 +161,34 @@ public final class AdminClient implements AutoCloseable {
                 .executeCommand(Command.newBuilder().setId(id).setStart(start).build());
     }
 
-    /** Releases one stop. The outcome is ok only if its hold was in place until now. */
+    /**
+     * Releases one stop. The outcome is ok only if its hold was in place until now. After a stop for volume snapshots, also require
+     * {@code getVolumesConsistent()} of it.
+     */
     public CommandReply releaseStop(String id, String stopId) {
         if (stopId.isEmpty()) {
             throw new IllegalArgumentException("the stop id must not be empty");
         }
         StartCommand.Builder start = StartCommand.newBuilder().setStopId(stopId);
         return executeCommand(Command.newBuilder().setId(id).setStart(start).build());
+    }
+
+    /**
+     * Begins a new history on nodes that were started on their volume snapshots. The shards resume soon after its OK. With
+     * {@code unmarked} it takes every running member, whatever its marker.
+     */
+    public CommandReply restoreVolumes(String id, boolean unmarked) {
+        Command.Builder command = Command.newBuilder().setId(id);
+        command.getRestoreVolumesBuilder().setUnmarked(unmarked);
+        return executeCommand(command.build());
+    }
+
+    /** Lets the nodes go on that lost power while volume snapshots were being taken. No volume may have been restored. */
+    public CommandReply resumeHistory(String id) {
+        return executeCommand(Command.newBuilder()
+                .setId(id)
+                .setResumeHistory(ResumeHistoryCommand.getDefaultInstance())
+                .build());
     }
 
     /** Begins an all-or-nothing job with the id {@code id}. {@code range} is like {@code 0%..25%}. */

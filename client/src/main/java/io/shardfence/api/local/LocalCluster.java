@@ -1,5 +1,6 @@
 package io.shardfence.api.local;
 
+import io.shardfence.api.admin.AdminClient;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.ConfigException;
 import io.shardfence.config.NodeEntry;
@@ -58,7 +59,7 @@ public final class LocalCluster {
 
     /**
      * Creates the cluster unless {@code directory} has one, starts every node that is not running, and returns when all
-     * shards serve. If that fails, it ends the processes that it started and deletes a cluster that it created.
+     * shards serve or {@link #awaitsVolumeCommand}. If that fails, it ends the processes that it started and deletes a cluster that it created.
      */
     public static LocalCluster startCluster(Path directory, LocalClusterOptions options) {
         boolean isNew = !exists(directory);
@@ -76,6 +77,13 @@ public final class LocalCluster {
         }
         cluster.deleteFiles(BOOTSTRAP_MARKER);
         return cluster;
+    }
+
+    /** Returns whether the nodes run on volume snapshots, and serve nothing until an operator's command. */
+    public boolean awaitsVolumeCommand() {
+        try (AdminClient admin = AdminClient.connect(getClusterFile())) {
+            return Startup.awaitsVolumeCommand(admin, getClusterFile());
+        }
     }
 
     public Path getClusterFilePath() {

@@ -41,6 +41,7 @@ final class Startup implements AutoCloseable {
     private static final int LOG_EXCERPT_BYTES = 1_500;
 
     private final NodeProcesses processes;
+    private final ClusterFile clusterFile;
     private final AdminClient admin;
     private final boolean bootstrap;
     private final List<Launch> launches = new ArrayList<>();
@@ -50,6 +51,7 @@ final class Startup implements AutoCloseable {
     private record Launch(LocalNode node, Process process, long logOffset) {}
 
     Startup(ClusterFile clusterFile, NodeProcesses processes, boolean bootstrap) {
+        this.clusterFile = clusterFile;
         this.processes = processes;
         this.admin = AdminClient.connect(clusterFile);
         this.bootstrap = bootstrap;
@@ -213,6 +215,20 @@ final class Startup implements AutoCloseable {
                             .allMatch(ShardSummary::hasLeader);
         } catch (AdminException e) {
             waitReason = e.getOutcome().getReason();
+            return awaitsVolumeCommand(admin, clusterFile);
+        }
+    }
+
+    /** Returns whether most coordinators have started with the marker of a volume snapshot, so that only a command can end the wait. */
+    static boolean awaitsVolumeCommand(AdminClient admin, ClusterFile file) {
+        List<NodeEntry> coordinators = file.getNodes(NodeEntry.Role.COORDINATOR);
+        return 2 * coordinators.stream().filter(node -> isParked(admin, node)).count() > coordinators.size();
+    }
+
+    private static boolean isParked(AdminClient admin, NodeEntry node) {
+        try {
+            return admin.withTimeout(QUERY_TIMEOUT).getNode(node).getParked();
+        } catch (AdminException e) {
             return false;
         }
     }

@@ -11,6 +11,7 @@ import io.shardfence.coordinator.monitor.ShardReports;
 import io.shardfence.coordinator.recovery.RecoveryDriver;
 import io.shardfence.coordinator.request.LocalReplica;
 import io.shardfence.coordinator.request.RequestRouter;
+import io.shardfence.coordinator.request.VolumeCommands;
 import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.coordinator.state.CoordinatorRules;
 import io.shardfence.coordinator.state.CoordinatorView;
@@ -28,11 +29,13 @@ import io.shardfence.protocol.env.HistoryStore;
 import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.LogStore;
+import io.shardfence.protocol.env.MarkerStore;
 import io.shardfence.protocol.env.StateStore;
 import io.shardfence.protocol.wire.ClusterSpec;
 import io.shardfence.protocol.wire.CoordinatorIdentity;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.HistoryStatus;
+import io.shardfence.protocol.wire.MarkerReport;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.RaftBatch;
@@ -41,10 +44,12 @@ import io.shardfence.protocol.wire.ServerHeartbeat;
 import io.shardfence.protocol.wire.ShardReport;
 import io.shardfence.protocol.wire.TokenRedemption;
 import io.shardfence.protocol.wire.Topology;
+import io.shardfence.protocol.wire.VolumeMarker;
 import io.shardfence.raft.RaftHost;
 import io.shardfence.raft.RaftOptions;
 import io.shardfence.raft.Replica;
 import io.shardfence.raft.StateMachine;
+import io.shardfence.raft.volume.MarkerKeeper;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -76,6 +81,8 @@ public final class CoordinatorNode implements Endpoint {
     private final ServerInbox inbox;
     private final RequestRouter router;
     private final RaftHost raftHost;
+    private final MarkerKeeper markerKeeper;
+    private final VolumeCommands volumeCommands;
     private final ServerLinks links;
     private final LinkHandover handover;
     private final PossibleVoters possibleVoters;
@@ -95,6 +102,7 @@ public final class CoordinatorNode implements Endpoint {
             LogStore logStore,
             StateStore stateStore,
             HistoryStore historyStore,
+            MarkerStore markerStore,
             ClusterSpec spec,
             boolean foundsGroup,
             CoordinatorRules rules,
@@ -153,6 +161,8 @@ public final class CoordinatorNode implements Endpoint {
         raftHost.setGrowthEvidence(possibleVoters);
         verification = new Verification(env, history, raftHost::isKnownMember);
         handover = new LinkHandover(env, liveness, raftHost);
+        markerKeeper = new MarkerKeeper(env, markerStore, history, raftHost, this::getTopology, true);
+        volumeCommands = new VolumeCommands(env, history, markerKeeper, this::getTopology, () -> machine, router);
     }
 
     /** It must precede {@link #start}. */
@@ -161,7 +171,16 @@ public final class CoordinatorNode implements Endpoint {
     }
 
     public void start() {
+        VolumeMarker marker = markerKeeper.getMarker();
+        if (marker != null && marker.hasTopology()) {
+            topology = marker.getTopology();
+        }
         updateNodes();
+        markerKeeper.start(this::startReplica);
+        volumeCommands.start();
+    }
+
+    private void startReplica() {
         raftHost.start();
         advanceBootstrap();
         raftHost.joinGroup(Groups.COORDINATOR, listFounders());
@@ -186,6 +205,10 @@ public final class CoordinatorNode implements Endpoint {
 
     public NodeHistory getHistory() {
         return history;
+    }
+
+    public MarkerKeeper getMarkerKeeper() {
+        return markerKeeper;
     }
 
     public RaftHost getRaftHost() {
@@ -221,12 +244,18 @@ public final class CoordinatorNode implements Endpoint {
         if (message.hasRaft() && isDiscardedCoordinator(peer, message.getRaft())) {
             return;
         }
-        if (verification.filterMessage(peer, message)) {
+        if (markerKeeper.isParked() || verification.filterMessage(peer, message)) {
             dispatchMessage(peer, message);
         }
     }
 
     private void dispatchMessage(int peer, Envelope message) {
+        if (message.getVolume().hasReport() && peer > 0) {
+            onMarkerReport(peer, message.getVolume().getReport());
+        }
+        if (volumeCommands.consumeMessage(peer, message)) {
+            return;
+        }
         if (machine == null || raftHost.getTransfers().getDetours().forwardMessage(env.network(), peer, message)) {
             return;
         }
@@ -250,6 +279,7 @@ public final class CoordinatorNode implements Endpoint {
     @Override
     public void onHistoryStatus(int peer, HistoryStatus status) {
         verification.onHistoryStatus(peer, status);
+        markerKeeper.onHistoryStatus(peer, status);
     }
 
     @Override
@@ -279,6 +309,21 @@ public final class CoordinatorNode implements Endpoint {
             if (leader != null) {
                 leader.onDisconnect(peer);
             }
+        }
+    }
+
+    private void onMarkerReport(int peer, MarkerReport report) {
+        if (report.getVerdictId() != 0) {
+            liveness.recordParkedNode(peer);
+        }
+        if (report.getVerdictId() != 0 && !report.getCoordinatorsList().contains(peer)) {
+            // A parked server sends no heartbeat, for which a sole coordinator would wait.
+            report.getCoordinatorsList().forEach(this::addPossibleVoter);
+            possibleVoters.recordWitness(peer, report.getCoordinatorsList());
+        }
+        Leader leader = getLeader();
+        if (leader != null) {
+            leader.onMarkerReport(peer, report);
         }
     }
 

@@ -62,4 +62,9 @@ public final class Outcomes {
                 && reply.hasSafeToSnapshot()
                 && !reply.getSafeToSnapshot();
     }
+
+    /** Returns whether {@code outcome} is of a start that has released a stop whose volume snapshots must be discarded. */
+    public static boolean hasInconsistentVolumes(Outcome outcome) {
+        return outcome.hasVolumesConsistent() && !outcome.getVolumesConsistent();
+    }
 }

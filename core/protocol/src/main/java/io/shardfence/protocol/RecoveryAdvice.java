@@ -11,18 +11,36 @@ import java.util.stream.Collectors;
 /** Tells an operator why a replica waits for its peers, and what ends the wait. */
 public record RecoveryAdvice(IntFunction<String> nodeNames, IntPredicate isKnownToRun) {
     private static final String TRUST_COMMAND = "`shardfence recover --trust-disks`";
+    private static final String OUTDATED_DISK_REMEDY = "its disk is an old volume snapshot, so it needs the other replicas to run on their current"
+            + " disks. To go back to the snapshots, stop all nodes, restore every volume again, and run `shardfence restore --volumes`. If the"
+            + " current disks are lost, " + TRUST_COMMAND + " goes on, and loses the writes since the snapshots";
 
     public WaitingGroup describeWait(int node, WaitingReplica waiting) {
         WaitingGroup.Builder group = WaitingGroup.newBuilder()
                 .setGroup(Groups.formatName(waiting.getGroup()))
                 .setNode(nodeNames.apply(node));
         List<Integer> missingNodes = listMissingNodes(node, waiting);
+        if (waiting.getOutdatedDisk() && !waiting.getCatchingUp()) {
+            (missingNodes.isEmpty() ? List.of(node) : missingNodes)
+                    .forEach(missing -> group.addMissingNodes(nodeNames.apply(missing)));
+            return group.setRemedy(OUTDATED_DISK_REMEDY).build();
+        }
         if (waiting.getUnreachedCommitIndex() == 0 && (waiting.getCatchingUp() || missingNodes.isEmpty())) {
             return group.setRemedy("none needed: it is catching up").build();
         }
         missingNodes.forEach(missing -> group.addMissingNodes(nodeNames.apply(missing)));
         waiting.getDisksList().forEach(disk -> group.addEvidence(describeDisk(disk, waiting.getGroup())));
         return group.setRemedy(describeRemedy(node, waiting)).build();
+    }
+
+    /** A node that has started with the marker of a volume snapshot has opened no group, and is itself what they miss. */
+    public WaitingGroup describeParkedNode(int node) {
+        return WaitingGroup.newBuilder()
+                .setGroup("all")
+                .setNode(nodeNames.apply(node))
+                .addMissingNodes(nodeNames.apply(node))
+                .setRemedy(VolumeRestores.MARKER_REMEDY)
+                .build();
     }
 
     private static List<Integer> listMissingNodes(int node, WaitingReplica waiting) {

@@ -122,6 +122,14 @@ public final class Topologies {
         return shard.getReplicasList().subList(0, shard.getTargetReplicasCount());
     }
 
+    /** Returns the number of shards that are forming, or whose members change without a pause. */
+    public static int countChangingShards(Topology topology) {
+        return (int) topology.getShardsList().stream()
+                .filter(shard -> shard.getStatus() == ShardStatus.SHARD_STATUS_FORMING
+                        || (isChangingReplicas(shard) && !shard.getChangePaused()))
+                .count();
+    }
+
     /** Returns the shards whose new replica on {@code node} must fetch nothing at present. */
     public static Set<Integer> listPausedRebuilds(Topology topology, int node) {
         return topology.getShardsList().stream()

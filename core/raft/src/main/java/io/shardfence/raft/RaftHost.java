@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,7 @@ public final class RaftHost {
     private final IsolationMonitor isolation;
     private final Eraser eraser;
     private final List<Integer> unsyncedRemovals = new ArrayList<>();
+    private IntFunction<DiskTrust> diskTrust = group -> DiskTrust.UNPROVED;
     private boolean started;
     private long tickCount;
     private long lastAuditMs;
@@ -92,6 +94,7 @@ public final class RaftHost {
             RaftHardState storedState = HardState.decode(stored.metadata());
             RaftGroup group = new RaftGroup(stored.group(), host, storedState, checkpoint);
             group.restoreLog(stored, storedState, checkpoint);
+            group.recovery.setDiskTrust(diskTrust.apply(group.id));
             host.groups.put(group.id, group);
         }
         // These groups were removed after the last flush.
@@ -108,6 +111,26 @@ public final class RaftHost {
         host.flusher.scheduleNextFlush();
         lastAuditMs = host.getNowMs();
         runTick();
+    }
+
+    /** Selects the rule of each stored replica that has not recovered yet. It may precede {@link #start}. */
+    public void setDiskTrust(IntFunction<DiskTrust> trustByGroup) {
+        diskTrust = trustByGroup;
+        host.groups.values().forEach(group -> group.recovery.setDiskTrust(trustByGroup.apply(group.id)));
+    }
+
+    /** Returns whether this process has a replica of {@code group} that is neither empty nor in need of a snapshot. */
+    public boolean hasReplicaState(int group) {
+        RaftGroup replica = host.groups.get(group);
+        return replica != null && replica.state.initialized && !replica.snapshotReceiver.needsSnapshot();
+    }
+
+    /** Returns the groups whose replica has a state, and every entry that it has ever acknowledged. */
+    public List<Integer> listIntactGroups() {
+        return host.groups.values().stream()
+                .filter(group -> group.recovery.hasAppliedRecoveredLog() && hasReplicaState(group.id))
+                .map(group -> group.id)
+                .toList();
     }
 
     /** Returns the bytes that precede every key of {@code group} in the state store, on each of its replicas. */

@@ -53,6 +53,9 @@ final class Recovery {
     private long requestId;
     private long recoveredIndex;
     private Phase phase = Phase.ASKING;
+    /** It applies only until the first recovery of this process is complete. */
+    private DiskTrust diskTrust = DiskTrust.UNPROVED;
+
     private RaftRecoveryReply floor = RaftRecoveryReply.getDefaultInstance();
     /**
      * The last entry that any answer called committed. Removed voters keep or lose their disks without ever catching up,
@@ -78,7 +81,7 @@ final class Recovery {
 
     void start() {
         host.tokens.addStoredToken(storedToken);
-        if (storedToken == 0 || !group.state.initialized) {
+        if (storedToken == 0 || !group.state.initialized || diskTrust != DiskTrust.UNPROVED) {
             startNewIncarnation();
             return;
         }
@@ -86,6 +89,12 @@ final class Recovery {
         requestId = host.environment.random().nextLong();
         askPeers();
         evaluateAnswers();
+    }
+
+    void setDiskTrust(DiskTrust trust) {
+        if (!isComplete() && group.state.initialized) {
+            diskTrust = trust;
+        }
     }
 
     /** Draws an incarnation above all known ones of this replica. It runs again if a peer knows a higher one. */
@@ -194,6 +203,7 @@ final class Recovery {
         WaitingReplica.Builder waiting = WaitingReplica.newBuilder()
                 .setGroup(group.id)
                 .setRequestId(requestId)
+                .setOutdatedDisk(diskTrust == DiskTrust.OUTDATED && !hasEnoughAnswers())
                 .addAllMissingNodes(getMissingNodes())
                 .setCatchingUp(isTrustDeferred || (hasEnoughAnswers() && group.getLeader() != 0));
         Map<Integer, RaftRecoveryReply> disks = new TreeMap<>(answers);
@@ -324,11 +334,12 @@ final class Recovery {
             // The peer has just come up, so the next retry need not wait for the backoff.
             nextRetryMs = Math.min(nextRetryMs, host.getNowMs() + RETRY_MS);
         }
-        // An empty disk knows nothing, until its own recovery has found the log that it stands in for.
-        if ((!group.state.initialized && !hasEnoughAnswers()) || lacksSource() || !unansweredPeers.add(peer)) {
+        // An empty or outdated disk knows nothing, until its own recovery has found the log that it stands in for.
+        boolean knowsOwnLog = group.state.initialized && diskTrust != DiskTrust.OUTDATED;
+        if ((!knowsOwnLog && !hasEnoughAnswers()) || lacksSource() || !unansweredPeers.add(peer)) {
             return;
         }
-        RaftRecoveryReply.Builder reply = (group.state.initialized ? describeOwnLog() : findBest(List.of(floor)))
+        RaftRecoveryReply.Builder reply = (knowsOwnLog ? describeOwnLog() : findBest(List.of(floor)))
                 .toBuilder()
                         .setCommitted(getKnownCommit())
                         .setRequestId(request.getRequestId())
@@ -380,6 +391,7 @@ final class Recovery {
         if (group.state.initialized) {
             phase = Phase.COMPLETE;
             isTrustDeferred = false;
+            diskTrust = DiskTrust.UNPROVED;
             recoveredIndex = group.log.getLastIndex();
             answers.clear();
             reportedCommit = RaftAppliedState.getDefaultInstance();
@@ -446,8 +458,9 @@ final class Recovery {
             if (reachesReportedCommit(getPosition(best))
                     && group.keptCommits.reachesOwnCommit(getPosition(best))
                     && !isAmbiguous(best)
-                    && host.soleVoter.allowsRecovery(
-                            getLatestMembership(best), best.getLastIndex() <= 1, subset.keySet())
+                    && (diskTrust == DiskTrust.RESTORED
+                            || host.soleVoter.allowsRecovery(
+                                    getLatestMembership(best), best.getLastIndex() <= 1, subset.keySet()))
                     && areSufficient(subset, best)) {
                 isBlockedByKeptLog = !coversKeptLog(subset, best);
                 if (isBlockedByKeptLog) {
@@ -506,6 +519,15 @@ final class Recovery {
 
     /** Also adopts a proof that it relies on, because the peer may need it for its own recovery. */
     private boolean areSufficient(Map<Integer, RaftRecoveryReply> subset, RaftRecoveryReply best) {
+        if (diskTrust == DiskTrust.OUTDATED && subset.isEmpty()) {
+            return false;
+        }
+        if (diskTrust == DiskTrust.RESTORED
+                && best.getMembershipsList().stream()
+                        .allMatch(membership -> Quorums.hasQuorum(
+                                membership.getVotersList(), node -> node == host.nodeId || subset.containsKey(node)))) {
+            return true;
+        }
         if (host.options.recoveryRules().hasEnoughAnswers(host.nodeId, best.getMembershipsList(), subset.keySet())) {
             return true;
         }

@@ -4,7 +4,6 @@ import static io.shardfence.raft.TestCluster.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.fakes.FakeDisk;
-import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.RecoveryAdvice;
 import io.shardfence.protocol.wire.WaitingReplica;
@@ -357,14 +356,25 @@ class DivergenceTest {
     }
 
     @Test
-    void groupWhoseLatestVolumeIsFromARebuildResumesByItself() {
+    void restoredGroupWhoseLatestVolumeIsFromARebuildResumesByItself() {
         restoreVolumeFromARebuild();
 
         startNodes(1, 2, 3);
-        cluster.scheduler.runFor(60_000);
+        List.of(1, 2, 3).forEach(node -> cluster.getNode(node).host.setDiskTrust(group -> DiskTrust.RESTORED));
 
-        KnownBugs.expectFailure(
-                "volumes-3", () -> assertThat(cluster.findLeader(GROUP)).isNotNull());
+        cluster.commitCommands(1);
+        cluster.waitForEqualStates();
+    }
+
+    @Test
+    void restoredVolumeFromARebuildIsNoPartOfAMajority() {
+        restoreVolumeFromARebuild();
+
+        startNodes(2, 3);
+        List.of(2, 3).forEach(node -> cluster.getNode(node).host.setDiskTrust(group -> DiskTrust.RESTORED));
+        cluster.scheduler.runFor(10_000);
+
+        assertThat(cluster.findLeader(GROUP)).isNull();
     }
 
     /** The digits are the nodes that trust their disks, in that order. */

@@ -14,6 +14,7 @@ import io.shardfence.protocol.env.HistoryStore;
 import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.LogStore;
+import io.shardfence.protocol.env.MarkerStore;
 import io.shardfence.protocol.env.SavedRows;
 import io.shardfence.protocol.env.StateStore;
 import io.shardfence.protocol.wire.AdminReply;
@@ -45,6 +46,7 @@ import io.shardfence.raft.RaftHost;
 import io.shardfence.raft.RaftOptions;
 import io.shardfence.raft.Replica;
 import io.shardfence.raft.StateMachine;
+import io.shardfence.raft.volume.MarkerKeeper;
 import io.shardfence.shard.state.ShardRules;
 import io.shardfence.transfer.Detours;
 import java.util.List;
@@ -78,6 +80,7 @@ public final class ServerNode implements Endpoint {
     private final HostedShards shards;
     private final LeaderWatches leaderWatches;
     private final RaftHost raftHost;
+    private final MarkerKeeper markerKeeper;
     private final RelayedClients relayedClients;
     private final CoordinatorLinks coordinatorLinks;
     private final ReplicaSizes replicaSizes;
@@ -94,6 +97,7 @@ public final class ServerNode implements Endpoint {
             LogStore logStore,
             StateStore stateStore,
             HistoryStore historyStore,
+            MarkerStore markerStore,
             SavedRows savedRows,
             Topology seed,
             ShardRules rules,
@@ -125,6 +129,7 @@ public final class ServerNode implements Endpoint {
         stateStore.setCorruptionListener(range -> shards.onCorruption(range, raftHost));
         replicaSizes = new ReplicaSizes(server);
         retainedShards = new RetainedShards(server, raftHost);
+        markerKeeper = new MarkerKeeper(server.env(), markerStore, history, raftHost, this::getTopology, false);
     }
 
     /** It must precede {@link #start}. */
@@ -133,7 +138,6 @@ public final class ServerNode implements Endpoint {
     }
 
     public void start() {
-        coordinatorHeartbeatTimeMs = server.getNowMs();
         byte[] stored = raftHost.getNodeStore().get(TOPOLOGY_KEY);
         if (stored != null) {
             server.directory().setTopology(Protos.parse(Topology.parser(), stored));
@@ -142,6 +146,11 @@ public final class ServerNode implements Endpoint {
         history.joinHistoryOf(getTopology());
         savedCoordinators = Topologies.listCoordinators(getTopology());
         publishTopology();
+        markerKeeper.start(this::startReplicas);
+    }
+
+    private void startReplicas() {
+        coordinatorHeartbeatTimeMs = server.getNowMs();
         raftHost.start();
         shards.applyTopology(getTopology(), raftHost);
         server.env().scheduler().repeat(TICK_INTERVAL_MS, this::runTick);
@@ -153,7 +162,7 @@ public final class ServerNode implements Endpoint {
 
     /** Ends the Raft traffic and leaves a shutdown token, if the coordinators can grant it. Otherwise the peers revoke this server. */
     public void sealReplicas(Runnable onDurable) {
-        if (CoordinatorTokens.canGrantTokens(
+        if (!markerKeeper.isParked() && CoordinatorTokens.canGrantTokens(
                 Topologies.listCoordinators(getTopology()).size())) {
             raftHost.sealReplicas(onDurable);
         } else {
@@ -163,6 +172,10 @@ public final class ServerNode implements Endpoint {
 
     public NodeHistory getHistory() {
         return history;
+    }
+
+    public MarkerKeeper getMarkerKeeper() {
+        return markerKeeper;
     }
 
     public RaftHost getRaftHost() {
@@ -222,7 +235,11 @@ public final class ServerNode implements Endpoint {
     }
 
     private void dispatchMessage(int peer, Envelope message) {
-        if (server.transfers().getDetours().forwardMessage(server.env().network(), peer, message)) {
+        if (message.hasVolume()) {
+            markerKeeper.onMessage(peer, message.getVolume());
+            return;
+        } else if ((markerKeeper.isParked() && !message.hasDataRequest())
+                || server.transfers().getDetours().forwardMessage(server.env().network(), peer, message)) {
             return;
         }
         switch (message.getBodyCase()) {
@@ -278,6 +295,7 @@ public final class ServerNode implements Endpoint {
         }
         recoveryResponder.onHistoryStatus(status);
         verification.onHistoryStatus(peer, status);
+        markerKeeper.onHistoryStatus(peer, status);
     }
 
     @Override

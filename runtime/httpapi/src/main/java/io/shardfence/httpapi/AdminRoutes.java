@@ -29,6 +29,8 @@ public final class AdminRoutes {
             createRoute("POST", "/v1/restore/begin", "command.begin_restore", "id", "backup"),
             createRoute("POST", "/v1/restore/finish", "command.finish_restore", "id", "version"),
             createRoute("POST", "/v1/restore/abandon", "command.abandon_restore", "id", "version", "mode"),
+            createRoute("POST", "/v1/restore/volumes", "command.restore_volumes", "id"),
+            createRoute("POST", "/v1/recover/resume-history", "command.resume_history", "id"),
             createRoute("POST", "/v1/backups/{backup}/record", "command.record_backup", "id", "event"),
             createRoute("POST", "/v1/scrub", "command.start_scrub", "id"),
             createRoute("POST", "/v1/upgrade/finalize", "command.finalize_upgrade", "id"),

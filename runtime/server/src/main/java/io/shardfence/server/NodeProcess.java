@@ -68,7 +68,7 @@ public final class NodeProcess {
 
     private volatile @Nullable DamagedStoreFiles storeReplacement;
     private volatile @Nullable GroupSizeFile groupSizeFile;
-    private volatile boolean listening;
+    private volatile boolean hasStartedReplicas;
     /** What SIGTERM or an exit runs. A node that is starting has nothing to hand over, and recovers as after a crash. */
     private volatile Runnable shutdownAction = () -> haltProcess(0);
 
@@ -119,11 +119,9 @@ public final class NodeProcess {
             // The caller chooses the exit code.
             process.shutdownAction = BackgroundWork::cancelAndWait;
             throw e;
-        } catch (OutdatedStateException e) {
-            process.haltOnFailure(StorageException.forCorruption(String.valueOf(e.getMessage())));
         } catch (RuntimeException e) {
             Throwable failure = e instanceof CompletionException && e.getCause() != null ? e.getCause() : e;
-            if (!process.listening) {
+            if (!process.hasStartedReplicas) {
                 FullDiskRestart.restartIfDiskIsFull(file.getDataDirectory(process.node), failure);
             }
             process.haltOnFailure(failure);
@@ -163,7 +161,7 @@ public final class NodeProcess {
         NodeContext context = runtime.callOnEventLoop(
                 () -> startLogic(runtime, directory, logStore.join(), stateStore.join(), security));
         directory.getStartupLinks().deleteLinks();
-        listening = true;
+        runtime.execute(() -> context.getMarkerKeeper().runAfterStart(() -> hasStartedReplicas = true));
         runtime.listenForPeers(node.listenHost(), node.peerPort());
         List<Listener> listeners = new ArrayList<>();
         if (node.role() == NodeEntry.Role.SERVER) {
@@ -198,6 +196,10 @@ public final class NodeProcess {
         ClusterSpec spec = file.toSpec();
         DamagedStoreFiles replacement = Objects.requireNonNull(storeReplacement);
         GroupSizeFile groupSize = Objects.requireNonNull(groupSizeFile);
+        MarkerFile markerFile = new MarkerFile(
+                directory.getPath(),
+                Executors.newSingleThreadExecutor(task -> new Thread(task, "shardfence-marker")),
+                runtime);
         ClusterClient client = new ClusterClient(env, spec.getTopology());
         runtime.addEndpoint(client);
         if (node.role() == NodeEntry.Role.SERVER) {
@@ -211,6 +213,7 @@ public final class NodeProcess {
                     logStore,
                     stateStore,
                     directory,
+                    markerFile,
                     savedRows,
                     spec.getTopology(),
                     ShardRules.DEFAULT,
@@ -236,6 +239,7 @@ public final class NodeProcess {
                 logStore,
                 stateStore,
                 directory,
+                markerFile,
                 bootstrap ? file.withoutLeavingNodes().toSpec() : spec,
                 bootstrap && !replacement.hasKeptStores(),
                 CoordinatorRules.DEFAULT,
@@ -308,7 +312,10 @@ public final class NodeProcess {
     }
 
     /** Halts without shutdown hooks: state that violates an invariant must not be handed over or saved. */
-    private synchronized void haltOnFailure(Throwable failure) {
+    private synchronized void haltOnFailure(Throwable cause) {
+        Throwable failure = cause instanceof OutdatedStateException
+                ? StorageException.forCorruption(String.valueOf(cause.getMessage()))
+                : cause;
         try {
             DamagedStoreFiles replacement = storeReplacement;
             if (replacement != null && needsEmptyStores(failure) && canRecoverFromPeers()) {
@@ -333,7 +340,7 @@ public final class NodeProcess {
         Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
         return cause instanceof StorageException e
                 ? e.isCorruption()
-                : cause instanceof DamagedKeysException && !listening;
+                : cause instanceof DamagedKeysException && !hasStartedReplicas;
     }
 
     private boolean canRecoverFromPeers() {

@@ -11,6 +11,7 @@ import io.shardfence.protocol.wire.EndRestoreCommand;
 import io.shardfence.protocol.wire.FinalizeUpgradeCommand;
 import io.shardfence.protocol.wire.MaintenanceCommand;
 import io.shardfence.protocol.wire.ReshardCommand;
+import io.shardfence.protocol.wire.ResumeHistoryCommand;
 import io.shardfence.protocol.wire.Settings;
 import io.shardfence.protocol.wire.StartCommand;
 import io.shardfence.protocol.wire.StopCommand;
@@ -33,6 +34,26 @@ public final class Commands {
         return Command.newBuilder()
                 .setId(id)
                 .setStop(StopCommand.newBuilder().setHold(hold).setWaitCleanup(waitCleanup))
+                .build();
+    }
+
+    public static Command createVolumeStop(String id) {
+        return Command.newBuilder()
+                .setId(id)
+                .setStop(StopCommand.newBuilder().setHold("volumes").setVolumeSnapshots(true))
+                .build();
+    }
+
+    public static Command createVolumeRestore(String id, boolean unmarked) {
+        Command.Builder command = Command.newBuilder().setId(id);
+        command.getRestoreVolumesBuilder().setUnmarked(unmarked);
+        return command.build();
+    }
+
+    public static Command createHistoryResume(String id) {
+        return Command.newBuilder()
+                .setId(id)
+                .setResumeHistory(ResumeHistoryCommand.getDefaultInstance())
                 .build();
     }
 

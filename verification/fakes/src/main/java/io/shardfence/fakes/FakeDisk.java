@@ -5,6 +5,7 @@ import io.shardfence.protocol.env.HistoryStore;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.wire.ClusterHistory;
 import io.shardfence.protocol.wire.Row;
+import io.shardfence.protocol.wire.VolumeMarker;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -43,6 +44,7 @@ public final class FakeDisk implements HistoryStore {
     private final Set<String> archiveNames = new TreeSet<>();
     private final Map<ByteString, Checkpoint> checkpoints = new LinkedHashMap<>();
     private Consumer<DiskProbe> probeListener = probe -> {};
+    private @Nullable VolumeMarker marker;
     private ClusterHistory history = ClusterHistory.getDefaultInstance();
     private LogImage durableLog = new LogImage();
     private @Nullable FakeProcess owner;
@@ -69,6 +71,7 @@ public final class FakeDisk implements HistoryStore {
     public FakeDisk copy() {
         FakeDisk copy = createEmptyDisk();
         copy.history = history;
+        copy.marker = marker;
         copy.durableLog = durableLog.copy();
         copy.unsyncedLogWrites.addAll(unsyncedLogWrites);
         copy.stateHistory.copyFrom(stateHistory);
@@ -87,6 +90,7 @@ public final class FakeDisk implements HistoryStore {
     public FakeDisk moveStoresAside() {
         FakeDisk replacement = createEmptyDisk();
         replacement.history = history;
+        replacement.marker = marker;
         replacement.keptDisk = this;
         return replacement;
     }
@@ -99,6 +103,14 @@ public final class FakeDisk implements HistoryStore {
     @Override
     public void saveHistory(ClusterHistory newHistory) {
         history = newHistory;
+    }
+
+    public @Nullable VolumeMarker getMarker() {
+        return marker;
+    }
+
+    public void setMarker(@Nullable VolumeMarker newMarker) {
+        marker = newMarker;
     }
 
     public @Nullable FakeDisk getKeptDisk() {

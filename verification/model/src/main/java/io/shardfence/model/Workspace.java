@@ -37,6 +37,7 @@ final class Workspace implements AutoCloseable {
             "verification.pml",
             "admission.pml",
             "branches.pml",
+            "volumes.pml",
             "shard.pml",
             "state.pml",
             "upgrade.pml",

@@ -18,6 +18,7 @@ import io.shardfence.simulator.workload.DataWorkload;
 import io.shardfence.simulator.workload.NodeProvisioner;
 import io.shardfence.simulator.workload.OperatorWorkload;
 import io.shardfence.simulator.workload.OverloadWorkload;
+import io.shardfence.simulator.workload.SnapshotWindowWorkload;
 import io.shardfence.simulator.workload.SplitWorkload;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -43,6 +44,9 @@ public final class SeededRun {
     /** One seed of this many takes backups beside the ordinary workload. */
     static final int BACKUP_SEED_INTERVAL = 3;
 
+    /** Without a race, one seed of this many also opens windows for volume snapshots. */
+    private static final int SNAPSHOT_WINDOW_SEED_INTERVAL = 7;
+
     /** Without a race, one seed of this many splits its chunks. */
     private static final int SPLIT_SEED_INTERVAL = 2;
 
@@ -53,6 +57,7 @@ public final class SeededRun {
     private final RandomGenerator random;
     private final Simulation simulation;
     private final @Nullable SplitWorkload splits;
+    private final boolean opensSnapshotWindows;
 
     public SeededRun(long seed, RuleSet rules) {
         this(seed, rules, MAX_CHUNK_COUNT);
@@ -66,6 +71,7 @@ public final class SeededRun {
         splits = seed % SPLIT_SEED_INTERVAL == 0 && rules.equals(RuleSet.PRODUCTION)
                 ? new SplitWorkload(shape.chunkCount(), maxChunkCount)
                 : null;
+        opensSnapshotWindows = seed % SNAPSHOT_WINDOW_SEED_INTERVAL == 1 && rules.equals(RuleSet.PRODUCTION);
         simulation = new Simulation(
                 seed, shape, splits == null ? rules : splits, (int) Draws.drawLogUniform(random, 8, 100));
         simulation
@@ -136,6 +142,9 @@ public final class SeededRun {
         Runnable stopBackups = seed % BACKUP_SEED_INTERVAL == 0
                 ? new BackupWorkload(cluster, simulation.getRecorder())::stop
                 : () -> {};
+        Runnable stopWindows = opensSnapshotWindows
+                ? new SnapshotWindowWorkload(cluster, simulation.getRecorder(), simulation.startOperator())::stop
+                : () -> {};
         faults.start();
         if (seed % QUORUM_ROLLBACK_SEED_INTERVAL == 0) {
             faults.scheduleQuorumRollback();
@@ -147,6 +156,7 @@ public final class SeededRun {
         faults.stop();
         operators.stop();
         stopBackups.run();
+        stopWindows.run();
         data.setMeanIntervalMs(LIVENESS_OPERATION_INTERVAL_MS);
         new LivenessPhase(simulation, networkFaults).run(operators.getJobs(), data);
         simulation.checkHistory();

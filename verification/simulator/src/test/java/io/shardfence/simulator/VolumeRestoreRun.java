@@ -11,11 +11,15 @@ import io.shardfence.fakes.FakeScheduler;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.BackupEvent;
+import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.Hold;
 import io.shardfence.protocol.wire.JobQuery;
 import io.shardfence.protocol.wire.JobState;
+import io.shardfence.protocol.wire.NodeInfo;
+import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.OperationKind;
+import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.RecordBackupCommand;
 import io.shardfence.protocol.wire.StartCommand;
@@ -47,6 +51,19 @@ final class VolumeRestoreRun {
     private static final int KEY_COUNT = 48;
     private static final long TIMEOUT_MS = Simulation.PROGRESS_TIMEOUT_MS;
 
+    /** What the operator does. */
+    enum Procedure {
+        /** The volumes are copied under a plain stop, and the nodes are started on them without a command. */
+        UNANNOUNCED,
+        /** As above, followed by {@code restore --volumes --unmarked}. */
+        UNMARKED,
+        /** The manual's procedure, beside a dead server, and with nodes that join later and keep their disks. */
+        MARKED,
+        /** The site loses power in the window, and nothing is restored. */
+        POWER_CUT
+    }
+
+    private final Procedure procedure;
     private final Random random;
     private final Simulation simulation;
     private final SimulatedCluster cluster;
@@ -54,10 +71,12 @@ final class VolumeRestoreRun {
     private long[] floors = new long[KEY_COUNT];
     private final boolean[] busyKeys = new boolean[KEY_COUNT];
     private SimulatedClient client;
+    private String holdStopId = "snapshots";
     private long lastValue;
     private int lastCommandNumber;
 
-    VolumeRestoreRun(long seed) {
+    VolumeRestoreRun(long seed, Procedure procedure) {
+        this.procedure = procedure;
         random = new Random(new SplittableRandom(seed).nextLong());
         simulation = new Simulation(seed, ClusterShape.drawShape(random, 32), RuleSet.PRODUCTION, KEY_COUNT);
         cluster = simulation.getCluster();
@@ -73,6 +92,149 @@ final class VolumeRestoreRun {
         scheduler.runFor(random.nextInt(3_000));
         runCommand(Commands.createReshard("before", "0%..50%", 1));
         scheduler.runFor(random.nextInt(30));
+        if (procedure == Procedure.MARKED || procedure == Procedure.POWER_CUT) {
+            runWithMarkers();
+        } else {
+            runWithoutMarkers();
+        }
+        checkRestoredCluster();
+        return cluster.getProbeCounts();
+    }
+
+    private void runWithMarkers() {
+        simulation.waitWhile(simulation::findUnrecoveredPart);
+        cluster.allowRollback();
+        List<SimulatedNode> nodes = new ArrayList<>(cluster.getMembers());
+        Collections.shuffle(nodes, random);
+        Optional<SimulatedNode> dead = nodes.stream()
+                .filter(node -> !node.isCoordinator())
+                .findFirst()
+                .filter(node -> procedure == Procedure.MARKED && cluster.getShape().replicaCount() > 1 && random.nextBoolean());
+        dead.ifPresent(node -> {
+            // Without it a repair would begin in the window.
+            runCommand(Commands.createMaintenance("dead", node.getInfo().getName(), 3_600_000));
+            node.getProcess().crash();
+            nodes.remove(node);
+            scheduler.runFor(3_000);
+        });
+        runCommand(Commands.createVolumeStop("snapshots"));
+        long[] promisedFloors = floors.clone();
+        // A sole coordinator that crashes in the window needs the command of a power cut.
+        List<SimulatedNode> faulty = nodes.stream()
+                .filter(node -> !node.isCoordinator() || cluster.getShape().coordinatorCount() > 1)
+                .toList();
+        Map<SimulatedNode, FakeDisk> disks = new LinkedHashMap<>();
+        for (SimulatedNode node : nodes) {
+            disks.put(node, takeSnapshot(node));
+            injectFaults(faulty, random.nextInt(3));
+            if (random.nextInt(4) == 0) {
+                // These decisions reach the fences of the shards whose volumes follow.
+                String id = "nightly-" + ++lastCommandNumber;
+                runCommand(Commands.createStop(id, "nightly"));
+                runCommand(Commands.createStartByStopId("end-" + id, id));
+            }
+        }
+        if (procedure == Procedure.POWER_CUT) {
+            cutPower(nodes);
+        } else if (runCommand(Commands.createStartByStopId("start", "snapshots")).getVolumesConsistent()) {
+            restoreMarkedVolumes(disks, promisedFloors);
+        } else {
+            // The operator discards the snapshots. What remains to check is that the window has done no harm.
+            holdStopId = "again";
+            runCommand(Commands.createStop(holdStopId, "snapshots"));
+        }
+        dead.ifPresent(node -> {
+            node.replaceDisk(new FakeDisk(scheduler));
+            node.start();
+        });
+        runCommand(Commands.createStop("audit", "audit"));
+        simulation.waitWhile(simulation::findUnrecoveredPart);
+    }
+
+    private void cutPower(List<SimulatedNode> nodes) {
+        client.process().crash();
+        NodeFaults.powerOff(nodes);
+        scheduler.runFor(10_000);
+        Collections.shuffle(nodes, random);
+        nodes.forEach(SimulatedNode::start);
+        requireNoService();
+        assertThat(Operators.runCommand(simulation, Commands.createHistoryResume("resume"), TIMEOUT_MS)
+                        .getStatus())
+                .isEqualTo(OUTCOME_STATUS_OK);
+        restartClient();
+    }
+
+    private void restoreMarkedVolumes(Map<SimulatedNode, FakeDisk> disks, long[] promisedFloors) {
+        List<SimulatedNode> laterNodes = new ArrayList<>();
+        for (int count = random.nextInt(3); count > 0; count--) {
+            NodeInfo info = ClusterShape.createNode(
+                    cluster.getAllNodes().size() + 1,
+                    random.nextBoolean() ? NodeRole.NODE_ROLE_SERVER : NodeRole.NODE_ROLE_COORDINATOR);
+            runCommand(Commands.createNodeChange(
+                    "add-" + info.getId(),
+                    ChangeNodeCommand.newBuilder().setNode(info.toBuilder().clearId())));
+            laterNodes.add(cluster.addNode(info));
+            laterNodes.forEach(SimulatedNode::start);
+            scheduler.runFor(5_000);
+        }
+        scheduler.runFor(random.nextInt(10_000));
+        client.process().crash();
+        cluster.getAllNodes().forEach(node -> node.getProcess().crash());
+        disks.forEach(SimulatedNode::replaceDisk);
+        scheduler.runFor(10_000);
+
+        List<SimulatedNode> order = new ArrayList<>(disks.keySet());
+        order.addAll(laterNodes);
+        Collections.shuffle(order, random);
+        boolean isRestored = false;
+        for (int count = 1; count <= order.size(); count++) {
+            order.get(count - 1).start();
+            if (!isRestored && (count == order.size() || random.nextBoolean())) {
+                isRestored = tryRestore(order.subList(0, count), count == order.size());
+                if (isRestored) {
+                    floors = promisedFloors;
+                    restartClient();
+                }
+            }
+            scheduler.runFor(Draws.drawLogUniform(random, 100, 5_000));
+        }
+        assertThat(isRestored).as("restore --volumes has succeeded").isTrue();
+        assertThat(laterNodes).noneMatch(node -> node.getHistory().isVerified());
+        resumeJob();
+    }
+
+    /** A node crashes during some attempts, and the operator repeats the command while its outcome is unknown. */
+    private boolean tryRestore(List<SimulatedNode> started, boolean areAllStarted) {
+        if (random.nextInt(4) == 0) {
+            requireNoService();
+        }
+        if (areAllStarted && random.nextBoolean()) {
+            SimulatedNode node = Draws.pickOne(random, started);
+            scheduler.schedule(random.nextInt(1_000), () -> NodeFaults.crashNode(node).run());
+        }
+        Command restore = Commands.createVolumeRestore("restore", false);
+        OutcomeStatus status = Operators.runCommand(simulation, restore, 20_000).getStatus();
+        if (status == OutcomeStatus.OUTCOME_STATUS_RETRYABLE && areAllStarted) {
+            status = Operators.runCommand(simulation, restore, TIMEOUT_MS).getStatus();
+        }
+        return status == OUTCOME_STATUS_OK;
+    }
+
+    /** The operator has forgotten the command. */
+    private void requireNoService() {
+        SimulatedClient reader = cluster.startClient();
+        DataResult result = simulation.awaitResult(callback -> reader.client()
+                .execute(OperationKind.OPERATION_KIND_GET, encodeKey(0), ByteString.EMPTY, 10_000, callback));
+        reader.process().crash();
+        assertThat(result.status()).isNotIn(DataResult.Status.OK, DataResult.Status.NO_MATCH);
+    }
+
+    private void restartClient() {
+        Arrays.fill(busyKeys, false);
+        client = cluster.startClient();
+    }
+
+    private void runWithoutMarkers() {
         runCommand(Commands.createStop("snapshots", "snapshots", true));
         simulation.waitWhile(simulation::findUnrecoveredPart);
         cluster.allowRollback();
@@ -83,6 +245,9 @@ final class VolumeRestoreRun {
         long[] promisedFloors = floors.clone();
         Map<SimulatedNode, FakeDisk> disks = new LinkedHashMap<>();
         for (SimulatedNode node : nodes) {
+            simulation.waitUntil(
+                    node + " is not being rebuilt",
+                    () -> node.getRaftHost().describeRebuilds().isEmpty());
             disks.put(node, takeSnapshot(node));
             injectFaults(nodes, random.nextInt(3));
         }
@@ -91,8 +256,7 @@ final class VolumeRestoreRun {
         disks.forEach(SimulatedNode::replaceDisk);
         scheduler.runFor(10_000);
         floors = promisedFloors;
-        Arrays.fill(busyKeys, false);
-        client = cluster.startClient();
+        restartClient();
         List<AdminReply> stopReplies = new ArrayList<>();
         client.client()
                 .sendAdminRequest(
@@ -113,15 +277,28 @@ final class VolumeRestoreRun {
         assertThat(stopReplies.get(0).getCommand().getOutcome().getStatus()).isEqualTo(OUTCOME_STATUS_OK);
         simulation.waitUntil(
                 "every node has recovered", () -> nodes.stream().allMatch(node -> node.isRecovered(topology)));
-        checkRestoredCluster();
-        return cluster.getProbeCounts();
+        if (procedure == Procedure.UNMARKED) {
+            client.process().crash();
+            assertThat(Operators.runCommand(simulation, Commands.createVolumeRestore("restore", true), TIMEOUT_MS)
+                            .getStatus())
+                    .isEqualTo(OUTCOME_STATUS_OK);
+            restartClient();
+            resumeJob();
+        }
+    }
+
+    /** The job may have committed before the snapshots. */
+    private void resumeJob() {
+        Command resume = Commands.createResume("resume-before", "before");
+        assertThat(runRequest(AdminRequest.newBuilder().setCommand(resume))
+                        .getCommand()
+                        .getOutcome()
+                        .getStatus())
+                .isIn(OUTCOME_STATUS_OK, OutcomeStatus.OUTCOME_STATUS_TOO_LATE);
     }
 
     /** A server that is shut down for its snapshot leaves a token in it, with which a bare quorum resumes. */
     private FakeDisk takeSnapshot(SimulatedNode node) {
-        simulation.waitUntil(
-                node + " is not being rebuilt",
-                () -> node.getRaftHost().describeRebuilds().isEmpty());
         if (node.isCoordinator() || random.nextBoolean()) {
             return node.getDisk().copy();
         }
@@ -174,9 +351,9 @@ final class VolumeRestoreRun {
                             .getStatus()
                             .getHoldsList())
                     .extracting(Hold::getStopId)
-                    .contains("snapshots", "audit");
+                    .contains(holdStopId, "audit");
         }
-        runCommand(Commands.createStartByStopId("end-snapshots", "snapshots"));
+        runCommand(Commands.createStartByStopId("end-snapshots", holdStopId));
         runCommand(Commands.createStartByStopId("end-audit", "audit"));
         waitForCommit("before");
         runCommand(Commands.createReshard("after", "0%..100%", 0));
@@ -239,12 +416,12 @@ final class VolumeRestoreRun {
         return value;
     }
 
-    private void runCommand(Command command) {
-        assertThat(runRequest(AdminRequest.newBuilder().setCommand(command))
-                        .getCommand()
-                        .getOutcome())
-                .as(command.getId())
-                .matches(outcome -> outcome.getStatus() == OutcomeStatus.OUTCOME_STATUS_OK);
+    private Outcome runCommand(Command command) {
+        Outcome outcome = runRequest(AdminRequest.newBuilder().setCommand(command))
+                .getCommand()
+                .getOutcome();
+        assertThat(outcome).as(command.getId()).matches(result -> result.getStatus() == OUTCOME_STATUS_OK);
+        return outcome;
     }
 
     private AdminReply runRequest(AdminRequest.Builder request) {

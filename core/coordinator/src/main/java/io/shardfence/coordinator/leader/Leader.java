@@ -34,6 +34,7 @@ import io.shardfence.coordinator.query.QueryHandler;
 import io.shardfence.coordinator.query.StatusQueries;
 import io.shardfence.coordinator.state.Copy;
 import io.shardfence.coordinator.state.StateListener;
+import io.shardfence.coordinator.volume.SnapshotWindowDriver;
 import io.shardfence.protocol.CoordinatorTokens;
 import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.Queries;
@@ -45,6 +46,7 @@ import io.shardfence.protocol.wire.BeginTerm;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CoordinatorAction;
 import io.shardfence.protocol.wire.Envelope;
+import io.shardfence.protocol.wire.MarkerReport;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.ServerHeartbeat;
 import io.shardfence.protocol.wire.Settings;
@@ -89,6 +91,7 @@ public final class Leader implements StateListener {
     private final CommandHandler commands;
     private final StopGrace stopGrace;
     private final HoldExpiry holdExpiry;
+    private final SnapshotWindowDriver windows;
     private final HealthQueries health;
     private final QueryHandler queries;
     private final DeferredTask advanceTask;
@@ -140,6 +143,7 @@ public final class Leader implements StateListener {
         formationPermits = new FormationPermits(context);
 
         holdExpiry = new HoldExpiry(context, proposer);
+        windows = new SnapshotWindowDriver(context, proposer);
         commands = new CommandHandler(context, proposer, directives, moves, capacity, removals);
         stopGrace = new StopGrace(context, moves, commands::submitCall);
         JobQueries jobQueries = new JobQueries(context, jobs, capacity, removals);
@@ -230,7 +234,7 @@ public final class Leader implements StateListener {
             return false;
         }
         if (request.hasCommand()) {
-            return stopGrace.submitCall(call);
+            return stopGrace.submitCall(windows.wrapCall(call));
         }
         if (Queries.isCheck(request)) {
             return health.prober()
@@ -280,7 +284,12 @@ public final class Leader implements StateListener {
 
     /** Forgets a call that has timed out, and returns a retryable outcome with its blockers if it has any. */
     public @Nullable Outcome abandonCall(AdminCall call) {
-        return commands.abandonCall(call);
+        Outcome awaitedMarkers = windows.abandonCall(call);
+        return awaitedMarkers != null ? awaitedMarkers : commands.abandonCall(windows.wrapCall(call));
+    }
+
+    public void onMarkerReport(int node, MarkerReport report) {
+        windows.onReport(node, report);
     }
 
     /** {@code previous} is the shard's report before this one, and {@code hadLeader} whether its sender was connected. */
@@ -393,6 +402,7 @@ public final class Leader implements StateListener {
         keptCopies.enforceBudget(moves::getTracked);
         stalls.onTick();
         holdExpiry.onTick();
+        windows.onTick();
         commands.answerCleanedCalls();
         proposer.logTimeIfNeeded();
         directives.onTick();

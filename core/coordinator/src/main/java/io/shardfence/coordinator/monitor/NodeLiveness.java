@@ -15,6 +15,7 @@ import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The heartbeats of servers and coordinators. Followers keep them too, so a node's silence is timed across terms and restarts. */
@@ -46,6 +47,9 @@ public final class NodeLiveness {
         long aliveSinceMs;
         long silentMs;
         long lastSteadyMs;
+        /** Until then the node counts as parked on the marker of a volume snapshot. */
+        long parkedUntilMs = Long.MIN_VALUE;
+
         boolean disconnected;
         boolean stalled;
         /** This process has seen the node work, and so has timed all of its present silence. */
@@ -80,10 +84,19 @@ public final class NodeLiveness {
             entry.stalled = heartbeat.getStalled() || isIsolated(heartbeat);
             entry.silentMs = entry.stalled ? entry.silentMs : 0;
             entry.disconnected = false;
+            entry.parkedUntilMs = Long.MIN_VALUE;
             entry.lastSteadyMs = isSteady(node) ? scheduler.getNowMs() : entry.lastSteadyMs;
             entry.hasWorked |= !entry.stalled;
             heartbeat.getSilentServersList().forEach(this::adoptSilence);
             heartbeat.getLedGroupsList().forEach(this::recordGroupHealth);
+        }
+    }
+
+    /** A parked node sends no heartbeat. */
+    public void recordParkedNode(int node) {
+        Entry entry = entries.get(node);
+        if (entry != null) {
+            entry.parkedUntilMs = scheduler.getNowMs() + MAX_HEARTBEAT_AGE_MS;
         }
     }
 
@@ -210,8 +223,10 @@ public final class NodeLiveness {
         return entries.keySet()
                 .intStream()
                 .boxed()
-                .flatMap(node -> getRecentHeartbeat(node).getWaitingReplicasList().stream()
-                        .map(waiting -> advice.describeWait(node, waiting)))
+                .flatMap(node -> scheduler.getNowMs() < entries.get(node.intValue()).parkedUntilMs
+                        ? Stream.of(advice.describeParkedNode(node))
+                        : getRecentHeartbeat(node).getWaitingReplicasList().stream()
+                                .map(waiting -> advice.describeWait(node, waiting)))
                 .filter(group -> group.getMissingNodesCount() > 0)
                 .limit(limit)
                 .toList();

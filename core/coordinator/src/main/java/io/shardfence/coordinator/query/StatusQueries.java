@@ -337,10 +337,6 @@ public record StatusQueries(
     }
 
     private int countChangingGroups(Topology topology) {
-        long shardCount = topology.getShardsList().stream()
-                .filter(shard -> shard.getStatus() == ShardStatus.SHARD_STATUS_FORMING
-                        || (Topologies.isChangingReplicas(shard) && !shard.getChangePaused()))
-                .count();
-        return (int) shardCount + (context.replica().hasTargetMembers() ? 0 : 1);
+        return Topologies.countChangingShards(topology) + (context.replica().hasTargetMembers() ? 0 : 1);
     }
 }

@@ -52,6 +52,7 @@ public final class ClusterState implements CoordinatorView {
     public final CommandActions commands;
     public final RestoreActions restores;
     public final BackupActions backups;
+    public final VolumeActions volumes;
     public final NodeActions nodes;
     public final SplitActions splits;
     public final PlacementRules placementRules;
@@ -96,6 +97,7 @@ public final class ClusterState implements CoordinatorView {
         holds = new HoldActions(this, context, checkpoint);
         commands = new CommandActions(this, context, checkpoint);
         restores = new RestoreActions(this, context, checkpoint);
+        volumes = new VolumeActions(this, context, checkpoint);
         backups = new BackupActions(context, checkpoint);
         moves = new MoveActions(this, context, copies, checkpoint);
         jobActions = new JobActions(this, context);
@@ -171,6 +173,7 @@ public final class ClusterState implements CoordinatorView {
         jobs.saveCheckpoint(checkpoint);
         holds.saveCheckpoint(checkpoint);
         backups.saveCheckpoint(checkpoint);
+        volumes.saveCheckpoint(checkpoint);
         return recovery.getRecord().hasHistory() ? checkpoint.setRecovery(recovery.getRecord()) : checkpoint;
     }
 
@@ -195,12 +198,16 @@ public final class ClusterState implements CoordinatorView {
         ActionResult result = rolledBack && changesPlacement(action) ? ActionResult.of(false) : dispatchAction(action);
         if (membership.getMembershipVersion() > topology.getVersion()) {
             holds.onMembersChanged();
+            volumes.recordProblem(VolumeActions.MEMBERS_PROBLEM);
+        } else if (restores.getRecord().getVersion() != restoreVersion) {
+            volumes.recordProblem(VolumeActions.RESTORE_PROBLEM);
         }
         if (getTopology().getVersion() != topology.getVersion() || (action.hasInitialize() && result.accepted())) {
             membership.setLeadershipId(decisions.getLeadershipId(), topology);
         }
         if (!Topologies.haveSamePlacement(topology, getTopology())) {
             membership.setPlacementDecision(decisions.recordDecision());
+            volumes.recordProblem(VolumeActions.MEMBERS_PROBLEM);
         } else if (decisions.isEmpty()
                 || (action.getIsDecision() && result.accepted())
                 || holds.isHeld() != wasHeld
@@ -264,6 +271,7 @@ public final class ClusterState implements CoordinatorView {
             case DROP_COPY -> ActionResult.of(moves.dropCopy(action.getDropCopy()));
             case RECORD_COPY_RATE -> ActionResult.of(recordCopyRate(action.getRecordCopyRate()));
             case REDEEM_TOKEN -> ActionResult.of(getTokenRedemptions().redeemToken(action.getRedeemToken()));
+            case WINDOW -> ActionResult.of(volumes.applyAction(action.getWindow()));
             case SPLIT -> ActionResult.of(splits.splitChunks(action.getSplit()));
             case RECORD_TIME -> {
                 discardedCoordinators.addUnmatched(action.getUnmatchedCoordinatorsList());

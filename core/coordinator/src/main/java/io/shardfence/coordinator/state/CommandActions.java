@@ -26,6 +26,8 @@ public final class CommandActions {
             Command.KindCase.START,
             Command.KindCase.STEP_DOWN,
             Command.KindCase.TRUST_DISKS,
+            Command.KindCase.RESTORE_VOLUMES,
+            Command.KindCase.RESUME_HISTORY,
             Command.KindCase.BEGIN_BACKUP_OPERATION,
             Command.KindCase.END_BACKUP_OPERATION,
             Command.KindCase.RECORD_BACKUP);
@@ -221,6 +223,8 @@ public final class CommandActions {
             case ABANDON_RESTORE -> state.restores.abandonRestore(command);
             case RECORD_BACKUP -> state.backups.recordBackup(command.getRecordBackup(), action.getRowMarker());
             case FINALIZE_UPGRADE -> UpgradeActions.finalizeUpgrade(state, context, action.getUpgradeCheck());
+            case RESTORE_VOLUMES -> state.volumes.restoreVolumes(command);
+            case RESUME_HISTORY -> state.volumes.resumeHistory();
             case START_SCRUB -> state.startScrub();
             case BEGIN_BACKUP_OPERATION ->
                 Outcomes.createOk()
@@ -266,7 +270,7 @@ public final class CommandActions {
     }
 
     private static Command getArguments(Command command) {
-        Command.Builder arguments = command.toBuilder().clearCaller().clearInvocation();
+        Command.Builder arguments = command.toBuilder().clearCaller().clearInvocation().clearVolumeRestore();
         if (command.hasStart()) {
             arguments.getStartBuilder().clearObservedHolds().clearOnlyOwn();
         } else if (command.hasAbandonRestore()) {

@@ -11,6 +11,7 @@ import io.shardfence.protocol.wire.Hold;
 import io.shardfence.protocol.wire.HoldAge;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.ShardStatus;
+import io.shardfence.protocol.wire.VolumeSnapshots;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.LinkedHashMap;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -98,6 +100,14 @@ public final class HoldActions {
         return holdsByStopId.containsKey(stopId);
     }
 
+    public @Nullable Hold findHold(String stopId) {
+        return holdsByStopId.get(stopId);
+    }
+
+    void updateHolds(UnaryOperator<Hold> update) {
+        holdsByStopId.replaceAll((stopId, hold) -> update.apply(hold));
+    }
+
     public long getLoggedAgeMs(String stopId) {
         return agesByStopId.getOrDefault(stopId, HoldAge.getDefaultInstance()).getAgeMs();
     }
@@ -126,6 +136,9 @@ public final class HoldActions {
         if (command.getStop().hasReleaseAfterMs()) {
             hold.setReleaseAfterMs(command.getStop().getReleaseAfterMs());
         }
+        if (command.getStop().getVolumeSnapshots()) {
+            hold.setVolumeSnapshots(VolumeSnapshots.getDefaultInstance());
+        }
         if (action.hasCoordinatorsSettled()) {
             // A paused replica move counts too, because its shard may not have logged the pause yet.
             hold.setMembersUnchanged(action.getCoordinatorsSettled()
@@ -143,7 +156,7 @@ public final class HoldActions {
     }
 
     void onMembersChanged() {
-        holdsByStopId.replaceAll((stopId, hold) -> hold.getMembersUnchanged()
+        updateHolds(hold -> hold.getMembersUnchanged()
                 ? hold.toBuilder().setMembersUnchanged(false).build()
                 : hold);
     }
@@ -175,6 +188,7 @@ public final class HoldActions {
         if (action.getRejectsAmbiguousStart() && !released.isEmpty()) {
             outcome.setMembersUnchanged(selection.holds().stream().allMatch(Hold::getMembersUnchanged));
         }
+        state.volumes.onHoldsReleased(selection.holds(), outcome);
         return outcome.build();
     }
 

@@ -115,10 +115,25 @@ final class MoveActions {
         if (copy.isKept()) {
             dropKeptCopy(copy);
         } else if (copy.isReshard() && abort.getDropsCopy()) {
-            copies.remove(copy);
-            copies.add(copy.createReplacement(copies.allocateCopyId()));
+            replaceCopy(copy);
         }
         return true;
+    }
+
+    /** Gives up the progress of every copy that has no move. A reshard's copies start again under new ids. */
+    void restartCopies() {
+        for (Copy copy : List.copyOf(copies.getAll())) {
+            if (copy.isKept()) {
+                dropKeptCopy(copy);
+            } else if (copy.isReshard() && copy.started && copy.moveId == 0) {
+                replaceCopy(copy);
+            }
+        }
+    }
+
+    private void replaceCopy(Copy copy) {
+        copies.remove(copy);
+        copies.add(copy.createReplacement(copies.allocateCopyId()));
     }
 
     boolean dropCopy(DropCopy drop) {

@@ -91,6 +91,7 @@ public final class RecoveryActions {
                 .forEach(drain -> state.commands.endDrain(
                         drain.getCommandId(),
                         Outcomes.createRejected("the coordinators were recovered before the command had drained")));
+        checkpoint.getVolumesBuilder().clearOpen().clearMarkedNodes();
         ChunkMap.deleteOwners(context.store);
         long firstId = begin.getSpec().getTopology().getHistoryNumber() << HISTORY_ID_BITS;
         return state.reopen(checkpoint

@@ -114,6 +114,7 @@ record AdminHandlers(ClusterClient client, Supplier<List<WaitingGroup>> waitingG
             return 200;
         }
         return Outcomes.isReleasedStop(reply.getCommand())
+                        || Outcomes.hasInconsistentVolumes(reply.getCommand().getOutcome())
                 ? 409
                 : HttpApi.getHttpStatus(Outcomes.getOutcome(reply).getStatus());
     }

@@ -40,11 +40,19 @@ record NodeHandlers(NodeContext context, AuditOutbox outbox) {
     }
 
     List<WaitingGroup> getWaitingGroups() {
-        return describeWaitingGroups(waiting -> true);
+        return context.getMarkerKeeper().isParked() ? describeParkedNode() : describeWaitingGroups(waiting -> true);
+    }
+
+    private List<WaitingGroup> describeParkedNode() {
+        return List.of(createAdvice().describeParkedNode(context.node().id()));
+    }
+
+    private RecoveryAdvice createAdvice() {
+        return new RecoveryAdvice(this::getNodeName, node -> false);
     }
 
     private List<WaitingGroup> describeWaitingGroups(Predicate<WaitingReplica> filter) {
-        RecoveryAdvice advice = new RecoveryAdvice(this::getNodeName, node -> false);
+        RecoveryAdvice advice = createAdvice();
         return context.raftHost().getWaitingReplicas().stream()
                 .filter(filter)
                 .map(waiting -> advice.describeWait(context.node().id(), waiting))
@@ -68,6 +76,7 @@ record NodeHandlers(NodeContext context, AuditOutbox outbox) {
                 .setReplicaCount(context.raftHost().getGroups().size())
                 .setLeaderCount(context.raftHost().getLeaderCount())
                 .setElectionCount(context.raftHost().getElectionCount())
+                .setParked(context.getMarkerKeeper().isParked())
                 .addAllWaitingGroups(getWaitingGroups())
                 .setVerified(context.getHistory().isVerified());
         ClusterHistory history = context.getHistory().getHistory();
@@ -90,6 +99,9 @@ record NodeHandlers(NodeContext context, AuditOutbox outbox) {
         if (!recover.getTrustDisks()) {
             throw new InvalidInputException("field 'trust_disks' must be true; if the disk of this node is old or"
                     + " empty, recovering without its peers loses acknowledged writes and commands");
+        }
+        if (context.getMarkerKeeper().isParked()) {
+            return completedFuture(createRecoverResponse(List.of(), describeParkedNode()));
         }
         Predicate<WaitingReplica> isTrusted = waiting -> context.raftHost().canTrustDisk(waiting.getGroup());
         List<WaitingGroup> groups = describeWaitingGroups(isTrusted);

@@ -8,6 +8,7 @@ import io.shardfence.coordinator.CoordinatorNode;
 import io.shardfence.protocol.NodeHistory;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.raft.RaftHost;
+import io.shardfence.raft.volume.MarkerKeeper;
 import io.shardfence.routing.ClusterClient;
 import io.shardfence.shard.ServerNode;
 import io.shardfence.transport.EventLoopRuntime;
@@ -41,6 +42,13 @@ public record NodeContext(
         return serverNode != null
                 ? serverNode.getHistory()
                 : Objects.requireNonNull(coordinatorNode).getHistory();
+    }
+
+    /** It is confined to the event loop. */
+    public MarkerKeeper getMarkerKeeper() {
+        return serverNode != null
+                ? serverNode.getMarkerKeeper()
+                : Objects.requireNonNull(coordinatorNode).getMarkerKeeper();
     }
 
     /** Listens on {@code port} of the node's address, with TLS if the cluster has credentials. It blocks. */

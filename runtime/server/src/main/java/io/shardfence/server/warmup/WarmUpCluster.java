@@ -6,6 +6,7 @@ import io.shardfence.coordinator.CoordinatorNode;
 import io.shardfence.coordinator.state.CoordinatorRules;
 import io.shardfence.fakes.FakeDisk;
 import io.shardfence.fakes.FakeLogStore;
+import io.shardfence.fakes.FakeMarkerStore;
 import io.shardfence.fakes.FakeNetwork;
 import io.shardfence.fakes.FakePort;
 import io.shardfence.fakes.FakeProcess;
@@ -114,6 +115,7 @@ final class WarmUpCluster {
                 new FakeLogStore(disk, process),
                 new FakeStateStore(disk, process),
                 disk,
+                new FakeMarkerStore(disk, process),
                 spec,
                 true,
                 CoordinatorRules.DEFAULT,
@@ -132,6 +134,7 @@ final class WarmUpCluster {
                 new FakeLogStore(disk, process),
                 new FakeStateStore(disk, process),
                 disk,
+                new FakeMarkerStore(disk, process),
                 new FakeSavedRows(disk, process),
                 spec.getTopology(),
                 ShardRules.DEFAULT,

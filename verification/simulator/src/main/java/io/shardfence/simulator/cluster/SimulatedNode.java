@@ -5,6 +5,7 @@ import io.shardfence.fakes.DiskFailureException;
 import io.shardfence.fakes.FakeDamagedStores;
 import io.shardfence.fakes.FakeDisk;
 import io.shardfence.fakes.FakeLogStore;
+import io.shardfence.fakes.FakeMarkerStore;
 import io.shardfence.fakes.FakePort;
 import io.shardfence.fakes.FakeProcess;
 import io.shardfence.fakes.FakeSavedRows;
@@ -180,6 +181,10 @@ public final class SimulatedNode {
         return Objects.requireNonNull(server, () -> this + " has never run a server");
     }
 
+    public boolean isParked() {
+        return (server != null ? server.getMarkerKeeper() : getCoordinator().getMarkerKeeper()).isParked();
+    }
+
     public RaftHost getRaftHost() {
         return server != null ? server.getRaftHost() : getCoordinator().getRaftHost();
     }
@@ -208,6 +213,7 @@ public final class SimulatedNode {
     /** Returns whether the node runs, hosts every group that {@code topology} gives it, and waits for no peer or snapshot. */
     public boolean isRecovered(Topology topology) {
         if (!isRunning()
+                || isParked()
                 || disk.hasCorruptRange()
                 || disk.getKeptDisk() != null
                 || !getRaftHost().getWaitingReplicas().isEmpty()
@@ -273,7 +279,7 @@ public final class SimulatedNode {
             boolean bootstrap =
                     (forcesBootstrap || cluster.getTopology().getVersion() == 0) && !damagedStores.hasKeptStores();
             coordinator = new CoordinatorNode(
-                    env, logStore, stateStore, disk, spec, bootstrap, rules.createCoordinatorRules(), options);
+                    env, logStore, stateStore, disk, new FakeMarkerStore(disk, process), spec, bootstrap, rules.createCoordinatorRules(), options);
             port.addEndpoint(coordinator);
             coordinator.enableStoreReplacement(damagedStores);
             coordinator.start();
@@ -283,6 +289,7 @@ public final class SimulatedNode {
                     logStore,
                     stateStore,
                     disk,
+                    new FakeMarkerStore(disk, process),
                     new FakeSavedRows(disk, process),
                     spec.getTopology(),
                     rules.createShardRules(cluster.getShape()),

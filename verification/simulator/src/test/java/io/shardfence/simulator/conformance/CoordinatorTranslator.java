@@ -87,6 +87,7 @@ final class CoordinatorTranslator {
             case BEGIN_TERM,
                     MARK_CAUGHT_UP,
                     RECORD_STALL,
+                    WINDOW,
                     RECORD_COPY_RATE,
                     RECORD_TIME,
                     REDEEM_TOKEN,

@@ -1,0 +1,82 @@
+package io.shardfence.cli.backup;
+
+import io.shardfence.api.admin.AdminClient;
+import io.shardfence.api.admin.AdminException;
+import io.shardfence.cli.query.WaitingGroups;
+import io.shardfence.cli.support.HoldText;
+import io.shardfence.cli.support.Text;
+import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.Restores;
+import io.shardfence.protocol.wire.CommandReply;
+import io.shardfence.protocol.wire.Outcome;
+import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.StatusReply;
+import java.time.Duration;
+import java.util.StringJoiner;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import picocli.CommandLine.Option;
+
+/** {@code restore --volumes}. */
+final class VolumeRestoreOptions {
+    private static final long POLL_INTERVAL_MS = 200;
+
+    @Option(
+            names = "--volumes",
+            description = "In place of a backup: begin a new history on nodes that were started on their volume snapshots.")
+    private boolean volumes;
+
+    @Option(
+            names = "--unmarked",
+            description = "With --volumes: take every running member as it is, also without the marker that `hold-while` and"
+                    + " `stop --volume-snapshots` write. Nothing checks that such volumes fit together.")
+    private boolean unmarked;
+
+    boolean isPresent() {
+        if (unmarked && !volumes) {
+            throw new IllegalArgumentException("--unmarked needs --volumes");
+        }
+        return volumes;
+    }
+
+    /** Returns an OK only once every shard serves. */
+    CommandReply restoreVolumes(AdminClient admin, String id, Duration timeout, Consumer<String> notices)
+            throws InterruptedException {
+        CommandReply reply = admin.restoreVolumes(id, unmarked);
+        if (reply.getOutcome().getStatus() != OutcomeStatus.OUTCOME_STATUS_OK) {
+            return reply;
+        }
+        notices.accept("history " + reply.getOutcome().getHistoryId() + " has begun; waiting for the shards");
+        long deadlineNs = System.nanoTime() + timeout.toNanos();
+        StatusReply status = admin.getStatus();
+        while (status.getUnavailableShardCount() > 0 && !Restores.isUnfinished(status.getRestore())) {
+            if (System.nanoTime() - deadlineNs >= 0) {
+                throw new AdminException(Outcomes.createRetryable("the new history has begun, but "
+                        + status.getUnavailableShardCount() + " of " + status.getShardCount()
+                        + " shards do not serve yet; `status` says why"
+                        + (status.getWaitingGroupsCount() == 0
+                                ? ""
+                                : "\n" + WaitingGroups.describeGroups(status.getWaitingGroupsList()))));
+            }
+            Thread.sleep(POLL_INTERVAL_MS);
+            status = admin.getStatus();
+        }
+        return reply;
+    }
+
+    static String describeOutcome(Outcome outcome, UnaryOperator<String> commandFormatter) {
+        StringJoiner text = new StringJoiner("\n").add("Restored the volumes. The cluster serves in history " + outcome.getHistoryId() + ".");
+        if (outcome.getExcludedNodesCount() > 0) {
+            text.add("Not restored: " + String.join(", ", outcome.getExcludedNodesList())
+                    + ". Start each on its volume of these snapshots if that has a marker, and otherwise on an empty directory.");
+        }
+        outcome.getPausedJobsList()
+                .forEach(job -> text.add("Job " + Text.escapeUnprintable(job) + " is paused. Abort it, or resume it with: "
+                        + commandFormatter.apply("job resume " + Text.quoteForShell(job))));
+        if (outcome.getRemainingHoldsCount() > 0) {
+            text.add("Holds that came back with the volumes:")
+                    .add(HoldText.describeHolds(outcome.getRemainingHoldsList(), outcome.getTimeUs(), commandFormatter));
+        }
+        return text.toString();
+    }
+}

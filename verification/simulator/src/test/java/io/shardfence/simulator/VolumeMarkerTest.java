@@ -1,0 +1,486 @@
+package io.shardfence.simulator;
+
+import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
+import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_REJECTED;
+import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_RETRYABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.shardfence.client.DataResult;
+import io.shardfence.fakes.Commands;
+import io.shardfence.fakes.FakeDisk;
+import io.shardfence.protocol.wire.AdminReply;
+import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.ChangeNodeCommand;
+import io.shardfence.protocol.wire.ClusterSpec;
+import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.JobState;
+import io.shardfence.protocol.wire.NodeInfo;
+import io.shardfence.protocol.wire.OperationKind;
+import io.shardfence.protocol.wire.Outcome;
+import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.StatusQuery;
+import io.shardfence.protocol.wire.WaitingReplica;
+import io.shardfence.raft.RaftOptions;
+import io.shardfence.simulator.cluster.ClusterShape;
+import io.shardfence.simulator.cluster.RuleSet;
+import io.shardfence.simulator.cluster.SimulatedClient;
+import io.shardfence.simulator.cluster.SimulatedCluster;
+import io.shardfence.simulator.cluster.SimulatedNode;
+import io.shardfence.simulator.fault.NodeFaults;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What can go wrong around a snapshot window. There are three coordinators, and two shards on the same three servers. */
+class VolumeMarkerTest {
+    private static final ByteString KEY = ByteString.copyFromUtf8("key");
+    private static final long TIMEOUT_MS = 30_000;
+
+    private final Simulation simulation = new Simulation(
+            1, new ClusterShape(3, 3, 2, 3, 16, 1, 8, true, 256, 4096, RaftOptions.DEFAULT), RuleSet.PRODUCTION, 1);
+    private final SimulatedCluster cluster = simulation.getCluster();
+    private final List<SimulatedNode> nodes = cluster.getAllNodes();
+    private final List<SimulatedNode> coordinators = nodes.subList(0, 3);
+    private final List<SimulatedNode> servers = nodes.subList(3, 6);
+    private final Map<SimulatedNode, FakeDisk> snapshots = new LinkedHashMap<>();
+    private int lastCommandNumber;
+
+    @BeforeEach
+    void startCluster() {
+        simulation.startCluster();
+        cluster.allowRollback();
+        writeValue("before");
+    }
+
+    @Test
+    void nothingServesOnRestoredVolumesUntilTheCommand() {
+        takeSnapshots();
+        assertThat(nodes).allMatch(node -> node.getDisk().getMarker() == null);
+        long oldHistoryId = servers.get(0).getHistory().getId();
+        restoreSnapshots(nodes);
+        startNodes(nodes);
+
+        assertThat(readValue()).isEmpty();
+        assertThat(sendRequest(AdminRequest.newBuilder().setStatus(StatusQuery.getDefaultInstance()))
+                        .getError()
+                        .getReason())
+                .contains("restore --volumes", "recover --resume-history");
+
+        Outcome outcome = restoreVolumes(OUTCOME_STATUS_OK);
+        assertThat(readValue()).contains("before");
+        assertThat(restoreVolumes(OUTCOME_STATUS_OK).getHistoryId()).isEqualTo(outcome.getHistoryId());
+        simulation.waitUntil("the markers are deleted", () -> nodes.stream()
+                .allMatch(node -> node.getDisk().getMarker() == null));
+        assertThat(nodes).allMatch(node -> node.getHistory().getHistory().getParentId() == oldHistoryId);
+    }
+
+    @Test
+    void commandIsRefusedInARunningCluster() {
+        assertThat(restoreVolumes(OUTCOME_STATUS_REJECTED).getReason()).contains("not on volume snapshots");
+    }
+
+    @Test
+    void eachRestoreOfOneSetBeginsAnotherHistory() {
+        takeSnapshots();
+        String firstId = restoreCluster().getHistoryId();
+        writeValue("first restore");
+
+        assertThat(restoreCluster().getHistoryId()).isNotEqualTo(firstId);
+        assertThat(readValue()).contains("before");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void laterNodesThatStartFirstServeNothingAndSpoilNoVolume(boolean replacesCoordinators) {
+        takeSnapshots();
+        ClusterSpec clusterFile = cluster.getClusterFile();
+        List<SimulatedNode> laterNodes = replaceNodes(replacesCoordinators ? coordinators : servers);
+        writeValue("discarded");
+        restoreSnapshots(nodes);
+
+        startNodes(laterNodes);
+        startNodes(nodes);
+        assertThat(readValue()).isEmpty();
+        assertThat(nodes).allMatch(SimulatedNode::isParked);
+
+        cluster.setClusterFile(clusterFile);
+        restoreVolumes(OUTCOME_STATUS_OK);
+        assertThat(readValue()).contains("before");
+        assertThat(laterNodes).noneMatch(node -> node.getHistory().isVerified());
+    }
+
+    @Test
+    void serversThatAloneAreRestoredWait() {
+        takeSnapshots();
+        servers.forEach(node -> node.replaceDisk(snapshots.get(node).copy()));
+        startNodes(servers);
+
+        assertThat(readValue()).isEmpty();
+        assertThat(servers.get(0).getRaftHost().getWaitingReplicas())
+                .hasSize(2)
+                .allMatch(WaitingReplica::getOutdatedDisk);
+        servers.forEach(node -> NodeFaults.crashNode(node).run());
+        assertThat(readValue()).isEmpty();
+    }
+
+    @Test
+    void serversThatAloneAreRestoredASecondTimeWait() {
+        takeSnapshots();
+        restoreCluster();
+        writeValue("restored");
+        simulation.getScheduler().runFor(2_000);
+
+        servers.forEach(node -> node.replaceDisk(snapshots.get(node).copy()));
+        startNodes(servers);
+
+        assertThat(readValue()).isEmpty();
+    }
+
+    @Test
+    void oneRestoredServerCatchesUpAndIsNoSnapshotAfterwards() {
+        takeSnapshots();
+        SimulatedNode restored = servers.get(0);
+        restored.replaceDisk(snapshots.get(restored).copy());
+        startNodes(List.of(restored));
+
+        assertThat(restored.isRecovered(cluster.getTopology())).isTrue();
+        assertThat(restored.getDisk().getMarker()).isNull();
+        assertThat(readValue()).contains("after");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void commandIsRefusedWhileANodeOfTheOldHistoryRuns(int runningIndex) {
+        takeSnapshots();
+        SimulatedNode running = nodes.get(runningIndex);
+        List<SimulatedNode> others = nodes.stream().filter(node -> !node.equals(running)).toList();
+        others.forEach(node -> node.replaceDisk(snapshots.get(node).copy()));
+        startNodes(others);
+
+        assertThat(runCommand(Commands.createVolumeRestore("refused", false)).getStatus())
+                .isEqualTo(running.isCoordinator() ? OUTCOME_STATUS_RETRYABLE : OUTCOME_STATUS_REJECTED);
+        assertThat(readValue()).isEmpty();
+
+        restoreCluster();
+        assertThat(readValue()).contains("before");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void windowAndRestoreWorkBesideADeadNode(int deadIndex) {
+        SimulatedNode dead = nodes.get(deadIndex);
+        dead.getProcess().crash();
+        simulation.getScheduler().runFor(3_000);
+        writeValue("before");
+        takeSnapshots();
+
+        assertThat(restoreCluster().getExcludedNodesList()).containsExactly(dead.getInfo().getName());
+        assertThat(readValue()).contains("before");
+        assertThat(dead.getHistory().isVerified()).isFalse();
+
+        dead.replaceDisk(new FakeDisk(simulation.getScheduler()));
+        dead.start();
+        simulation.waitWhile(simulation::findUnrecoveredPart);
+    }
+
+    @Test
+    void stopWaitsWhileAShardLacksAMajorityThatHasCaughtUp() {
+        servers.get(0).getProcess().crash();
+        simulation.getScheduler().runFor(3_000);
+        cluster.getNetwork()
+                .addFilter((sender, receiver, lane, message) -> sender != servers.get(1).getId() || !message.hasVolume());
+
+        Outcome stop = runCommand(Commands.createVolumeStop("snapshots"));
+        Outcome start = runCommand(Commands.createStartByStopId("start", "snapshots"));
+
+        assertThat(stop.getStatus()).isEqualTo(OUTCOME_STATUS_RETRYABLE);
+        assertThat(start).matches(outcome -> outcome.hasVolumesConsistent() && !outcome.getVolumesConsistent());
+    }
+
+    @Test
+    void markedNodesJoinDaysLaterAfterTheOthersHaveRestarted() {
+        takeSnapshots();
+        restoreSnapshots(nodes);
+        List<SimulatedNode> early = List.of(nodes.get(1), nodes.get(2), nodes.get(3), nodes.get(4));
+        startNodes(early);
+        restoreVolumes(OUTCOME_STATUS_OK);
+        writeValue("restored");
+        early.forEach(node -> {
+            simulation.getScheduler().runFor(10_000);
+            NodeFaults.crashNode(node).run();
+        });
+
+        startNodes(nodes);
+
+        simulation.waitWhile(simulation::findUnrecoveredPart);
+        assertThat(readValue()).contains("restored");
+    }
+
+    @Test
+    void commandIsRefusedWhileAShardLacksAMajorityOfVolumes() {
+        takeSnapshots();
+        restoreSnapshots(nodes);
+        startNodes(nodes.subList(0, 4));
+
+        assertThat(restoreVolumes(OUTCOME_STATUS_REJECTED).getReason())
+                .contains("shard 0", servers.get(2).getInfo().getName());
+        startNodes(nodes);
+        restoreVolumes(OUTCOME_STATUS_OK);
+    }
+
+    @Test
+    void commandIsRefusedIfTheMarkersDiffer() {
+        takeSnapshots();
+        FakeDisk earlier = snapshots.get(servers.get(0));
+        takeSnapshots();
+        snapshots.put(servers.get(0), earlier);
+        restoreSnapshots(nodes);
+        startNodes(nodes);
+
+        assertThat(restoreVolumes(OUTCOME_STATUS_REJECTED).getReason()).contains("markers differ");
+    }
+
+    @Test
+    void volumesAroundAChangeOfMembersAreReportedAndRefused() {
+        requireOk(Commands.createVolumeStop("snapshots"));
+        copyDisks(coordinators);
+        addNode(ChangeNodeCommand.newBuilder(), servers.get(0));
+        simulation.getScheduler().runFor(2_000);
+        copyDisks(servers);
+
+        Outcome start = requireOk(Commands.createStartByStopId("start", "snapshots"));
+        restoreSnapshots(nodes);
+        startNodes(nodes);
+
+        assertThat(start.getMembersUnchanged() || start.getVolumesConsistent()).isFalse();
+        assertThat(restoreVolumes(OUTCOME_STATUS_REJECTED).getReason()).contains("nodes or replicas changed");
+    }
+
+    @Test
+    void startReportsARebuildThatLeavesNoMajorityOfVolumes() {
+        requireOk(Commands.createVolumeStop("snapshots"));
+        for (SimulatedNode server : servers.subList(0, 2)) {
+            server.replaceDisk(server.getDisk().moveStoresAside());
+            startNodes(List.of(server));
+        }
+
+        assertThat(requireOk(Commands.createStartByStopId("start", "snapshots")).getReason())
+                .contains("replicas were rebuilt");
+    }
+
+    @Test
+    void overlappingHoldsShareTheWindowUntilTheLastEnds() {
+        requireOk(Commands.createVolumeStop("first"));
+        copyDisks(coordinators);
+        requireOk(Commands.createVolumeStop("second"));
+        assertThat(requireOk(Commands.createStartByStopId("end-second", "second")).getVolumesConsistent())
+                .isTrue();
+        copyDisks(servers);
+        assertThat(requireOk(Commands.createStartByStopId("end-first", "first")).getVolumesConsistent())
+                .isTrue();
+
+        restoreCluster();
+        assertThat(readValue()).contains("before");
+    }
+
+    /** The shards' volumes have seen the abort, and the coordinators' have not. */
+    @Test
+    void jobThatWasAbortedBetweenTwoSnapshotsComesBackPausedAndCanFinish() {
+        requireOk(Commands.createStart("release"));
+        requireOk(Commands.createReshard("job", "0%..100%", 1));
+        simulation.waitUntil("a copy has begun", () -> coordinators.stream()
+                .anyMatch(node -> node.getCoordinator().getView().getCopies().stream()
+                        .anyMatch(copy -> copy.getMoveId() != 0)));
+        requireOk(Commands.createVolumeStop("snapshots"));
+        copyDisks(coordinators);
+        requireOk(Commands.createAbort("abort", "job", true));
+        copyDisks(servers);
+
+        assertThat(restoreCluster().getPausedJobsList()).containsExactly("job");
+        requireOk(Commands.createStartByStopId("start", "snapshots"));
+        simulation.getScheduler().runFor(5_000);
+        assertThat(readJobState()).isEqualTo(JobState.JOB_STATE_PAUSED);
+        requireOk(Commands.createResume("resume", "job"));
+        simulation.waitWhile(() ->
+                Optional.of(readJobState()).filter(state -> state != JobState.JOB_STATE_COMMITTED).map(Enum::name));
+        assertThat(readValue()).contains("before");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0", "01", "3", "345", "0345"})
+    void nodesThatCrashInTheWindowReturnByThemselves(String nodeIndexes) {
+        requireOk(Commands.createVolumeStop("snapshots"));
+        writeValue("in window");
+        List<SimulatedNode> crashed =
+                nodeIndexes.chars().mapToObj(digit -> nodes.get(digit - '0')).toList();
+
+        NodeFaults.powerOff(crashed).run();
+
+        assertThat(readValue()).contains("in window");
+        simulation.waitWhile(simulation::findUnrecoveredPart);
+        assertThat(requireOk(Commands.createStartByStopId("start", "snapshots")).getVolumesConsistent())
+                .isTrue();
+    }
+
+    @Test
+    void serversThatMissTheEndOfTheWindowAreNotTakenForOldDisks() {
+        requireOk(Commands.createVolumeStop("snapshots"));
+        writeValue("in window");
+        Runnable restart = NodeFaults.powerOff(servers);
+        // The start has no witness, but it closes the window.
+        runCommand(Commands.createStartByStopId("start", "snapshots"));
+        assertThat(coordinators).allMatch(node -> node.getDisk().getMarker() == null);
+
+        restart.run();
+
+        assertThat(readValue()).contains("in window");
+    }
+
+    /** One server returns with its snapshot, so only the ordinary recovery finds the write. */
+    @Test
+    void powerCutInTheWindowNeedsOneCommandAndLosesNothing() {
+        requireOk(Commands.createVolumeStop("snapshots"));
+        copyDisks(servers);
+        writeValue("in window");
+        long historyId = servers.get(0).getHistory().getId();
+        NodeFaults.powerOff(nodes);
+        servers.get(0).replaceDisk(snapshots.get(servers.get(0)));
+        startNodes(nodes);
+        assertThat(readValue()).isEmpty();
+
+        requireOk(Commands.createHistoryResume("resume"));
+
+        assertThat(readValue()).contains("in window");
+        assertThat(servers.get(0).getHistory().getId()).isEqualTo(historyId);
+        assertThat(requireOk(Commands.createStartByStopId("start", "snapshots")).getVolumesConsistent())
+                .isFalse();
+        NodeFaults.powerOff(nodes).run();
+        assertThat(readValue()).contains("in window");
+    }
+
+    @Test
+    void unmarkedVolumesOfAMajorityResumeWithTheOption() {
+        copyDisks(nodes);
+        List<SimulatedNode> laterNodes = replaceNodes(servers.subList(0, 1));
+        writeValue("discarded");
+        restoreSnapshots(nodes);
+        startNodes(nodes.subList(1, 5));
+        startNodes(laterNodes);
+
+        Outcome outcome = requireOk(Commands.createVolumeRestore("restore", true));
+
+        assertThat(outcome.getExcludedNodesList()).hasSize(2);
+        assertThat(readValue()).contains("before");
+        assertThat(laterNodes).noneMatch(node -> node.getHistory().isVerified());
+    }
+
+    private JobState readJobState() {
+        AdminRequest.Builder request = AdminRequest.newBuilder();
+        request.getJobBuilder().setJob("job");
+        return sendRequest(request).getJob().getState();
+    }
+
+    private void takeSnapshots() {
+        String stopId = "snapshots-" + ++lastCommandNumber;
+        requireOk(Commands.createVolumeStop(stopId));
+        copyDisks(nodes);
+        assertThat(requireOk(Commands.createStartByStopId("end-" + stopId, stopId)).getVolumesConsistent())
+                .isTrue();
+        writeValue("after");
+    }
+
+    private void copyDisks(List<SimulatedNode> copied) {
+        copied.forEach(node -> snapshots.put(node, node.getDisk().copy()));
+    }
+
+    private Outcome restoreCluster() {
+        restoreSnapshots(nodes);
+        startNodes(nodes);
+        return restoreVolumes(OUTCOME_STATUS_OK);
+    }
+
+    private void restoreSnapshots(Collection<SimulatedNode> restored) {
+        cluster.getAllNodes().forEach(node -> node.getProcess().crash());
+        restored.forEach(node -> node.replaceDisk(snapshots.get(node).copy()));
+        // In the simulator a message outlives its sender's connection.
+        simulation.getScheduler().runFor(1_000);
+    }
+
+    private Outcome restoreVolumes(OutcomeStatus expectedStatus) {
+        Outcome outcome = runCommand(Commands.createVolumeRestore("restore-" + ++lastCommandNumber, false));
+        assertThat(outcome.getStatus()).as(outcome.getReason()).isEqualTo(expectedStatus);
+        return outcome;
+    }
+
+    private List<SimulatedNode> replaceNodes(List<SimulatedNode> replaced) {
+        requireOk(Commands.createStartByHold("release", "default"));
+        List<SimulatedNode> laterNodes = new ArrayList<>();
+        for (SimulatedNode node : replaced) {
+            laterNodes.add(
+                    addNode(ChangeNodeCommand.newBuilder().setRemove(node.getInfo().getName()), node));
+            simulation.waitUntil("the node has left", () -> !cluster.getMembers().contains(node));
+            simulation.getScheduler().runFor(5_000);
+        }
+        return laterNodes;
+    }
+
+    /** The new node has the role of {@code model}. */
+    private SimulatedNode addNode(ChangeNodeCommand.Builder change, SimulatedNode model) {
+        NodeInfo info = ClusterShape.createNode(
+                cluster.getAllNodes().size() + 1, model.getInfo().getRole());
+        requireOk(Commands.createNodeChange(
+                "add-" + info.getId(), change.setNode(info.toBuilder().clearId())));
+        SimulatedNode added = cluster.addNode(info);
+        added.start();
+        return added;
+    }
+
+    private void startNodes(Collection<SimulatedNode> started) {
+        started.forEach(SimulatedNode::start);
+        simulation.getScheduler().runFor(10_000);
+    }
+
+    private Outcome requireOk(Command command) {
+        Outcome outcome = runCommand(command);
+        assertThat(outcome.getStatus()).as(outcome.getReason()).isEqualTo(OUTCOME_STATUS_OK);
+        return outcome;
+    }
+
+    private Outcome runCommand(Command command) {
+        return Operators.runCommand(simulation, command, TIMEOUT_MS);
+    }
+
+    private AdminReply sendRequest(AdminRequest.Builder request) {
+        return Operators.sendRequest(simulation, request.build(), TIMEOUT_MS);
+    }
+
+    private void writeValue(String value) {
+        assertThat(executeOperation(OperationKind.OPERATION_KIND_SET, value).status())
+                .isEqualTo(DataResult.Status.OK);
+    }
+
+    /** Returns nothing if no node answers. */
+    private Optional<String> readValue() {
+        DataResult result = executeOperation(OperationKind.OPERATION_KIND_GET, "");
+        assertThat(result.status()).isNotEqualTo(DataResult.Status.NO_MATCH);
+        return Optional.of(result)
+                .filter(answer -> answer.status() == DataResult.Status.OK)
+                .map(answer -> answer.value().toStringUtf8());
+    }
+
+    private DataResult executeOperation(OperationKind kind, String value) {
+        SimulatedClient client = cluster.startClient();
+        DataResult result = simulation.awaitResult(
+                callback -> client.client().execute(kind, KEY, ByteString.copyFromUtf8(value), TIMEOUT_MS, callback));
+        client.process().crash();
+        return result;
+    }
+}
