@@ -71,7 +71,13 @@ public final class RestoreCommand extends ChangeCommand {
     @Override
     protected int runCommand(AdminClient admin) throws IOException, InterruptedException {
         stopIdOption.requireDirectory(directory);
-        if (Collections.frequency(List.of(abandon, directory != null, discard || repositoryOptions.isPresent(), volumeOptions.isPresent()), true)
+        if (Collections.frequency(
+                        List.of(
+                                abandon,
+                                directory != null,
+                                discard || repositoryOptions.isPresent(),
+                                volumeOptions.isPresent()),
+                        true)
                 != 1) {
             throw new IllegalArgumentException("give one of DIR, --repository, --volumes, --discard and --abandon");
         } else if (acceptDataLoss && !abandon) {
@@ -84,7 +90,8 @@ public final class RestoreCommand extends ChangeCommand {
         }
         if (volumeOptions.isPresent()) {
             CommandReply reply = volumeOptions.restoreVolumes(admin, getId("restore"), getTimeout(), this::printNotice);
-            return reportReply(reply, () -> VolumeRestoreOptions.describeOutcome(reply.getOutcome(), this::formatCommand));
+            return reportReply(
+                    reply, () -> VolumeRestoreOptions.describeOutcome(reply.getOutcome(), this::formatCommand));
         }
         if (discard) {
             return discardRestore(admin);

@@ -23,13 +23,15 @@ final class VolumeRestoreOptions {
 
     @Option(
             names = "--volumes",
-            description = "In place of a backup: begin a new history on nodes that were started on their volume snapshots.")
+            description =
+                    "In place of a backup: begin a new history on nodes that were started on their volume snapshots.")
     private boolean volumes;
 
     @Option(
             names = "--unmarked",
-            description = "With --volumes: take every running member as it is, also without the marker that `hold-while` and"
-                    + " `stop --volume-snapshots` write. Nothing checks that such volumes fit together.")
+            description =
+                    "With --volumes: take every running member as it is, also without the marker that `hold-while` and"
+                            + " `stop --volume-snapshots` write. Nothing checks that such volumes fit together.")
     private boolean unmarked;
 
     boolean isPresent() {
@@ -65,17 +67,21 @@ final class VolumeRestoreOptions {
     }
 
     static String describeOutcome(Outcome outcome, UnaryOperator<String> commandFormatter) {
-        StringJoiner text = new StringJoiner("\n").add("Restored the volumes. The cluster serves in history " + outcome.getHistoryId() + ".");
+        StringJoiner text = new StringJoiner("\n")
+                .add("Restored the volumes. The cluster serves in history " + outcome.getHistoryId() + ".");
         if (outcome.getExcludedNodesCount() > 0) {
-            text.add("Not restored: " + String.join(", ", outcome.getExcludedNodesList())
-                    + ". Start each on its volume of these snapshots if that has a marker, and otherwise on an empty directory.");
+            text.add(
+                    "Not restored: " + String.join(", ", outcome.getExcludedNodesList())
+                            + ". Start each on its volume of these snapshots if that has a marker, and otherwise on an empty directory.");
         }
         outcome.getPausedJobsList()
-                .forEach(job -> text.add("Job " + Text.escapeUnprintable(job) + " is paused. Abort it, or resume it with: "
-                        + commandFormatter.apply("job resume " + Text.quoteForShell(job))));
+                .forEach(job ->
+                        text.add("Job " + Text.escapeUnprintable(job) + " is paused. Abort it, or resume it with: "
+                                + commandFormatter.apply("job resume " + Text.quoteForShell(job))));
         if (outcome.getRemainingHoldsCount() > 0) {
             text.add("Holds that came back with the volumes:")
-                    .add(HoldText.describeHolds(outcome.getRemainingHoldsList(), outcome.getTimeUs(), commandFormatter));
+                    .add(HoldText.describeHolds(
+                            outcome.getRemainingHoldsList(), outcome.getTimeUs(), commandFormatter));
         }
         return text.toString();
     }

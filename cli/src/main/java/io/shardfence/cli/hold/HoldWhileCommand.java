@@ -62,7 +62,8 @@ public final class HoldWhileCommand extends ClusterCommand {
                 result.put("members_unchanged", release.getMembersUnchanged());
                 result.put(
                         "restore_unchanged",
-                        statusBefore.getRestore().getVersion() == statusAfter.getRestore().getVersion());
+                        statusBefore.getRestore().getVersion()
+                                == statusAfter.getRestore().getVersion());
                 result.put("volumes_consistent", release.getVolumesConsistent());
                 result.put("exit_code", exitCode);
                 printResult(result, () -> "");

@@ -26,7 +26,8 @@ public final class StartCommand extends ChangeCommand {
             names = "--stop-id",
             preprocessor = AttachedValue.class,
             paramLabel = "ID",
-            description = "Release only this stop. Exit code 0 shows that its hold was unbroken, and that volume snapshots that it prepared fit together.")
+            description =
+                    "Release only this stop. Exit code 0 shows that its hold was unbroken, and that volume snapshots that it prepared fit together.")
     private @Nullable String stopId;
 
     @Option(names = "--all", description = "Release every current default hold.")

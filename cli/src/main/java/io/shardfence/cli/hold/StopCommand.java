@@ -18,13 +18,14 @@ public final class StopCommand extends ChangeCommand {
 
     @Option(
             names = "--volume-snapshots",
-            description = "Prepare the nodes for snapshots of their volumes. `start --stop-id` then exits 3 if those may not fit together.")
+            description =
+                    "Prepare the nodes for snapshots of their volumes. `start --stop-id` then exits 3 if those may not fit together.")
     private boolean volumeSnapshots;
 
     @Override
     protected int runCommand(AdminClient admin) {
-        CommandReply reply =
-                admin.withTimeout(getRemainingTimeout()).stop(getId("stop"), options.createStop(Defaults.HOLD_NAME, volumeSnapshots));
+        CommandReply reply = admin.withTimeout(getRemainingTimeout())
+                .stop(getId("stop"), options.createStop(Defaults.HOLD_NAME, volumeSnapshots));
         return reportReply(
                 reply,
                 () -> "Stopped at " + Text.formatTime(reply.getOutcome().getTimeUs()) + ", map version "

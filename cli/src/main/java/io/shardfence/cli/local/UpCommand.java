@@ -61,8 +61,9 @@ final class UpCommand extends DirectoryCommand {
         }
         printResult(
                 result,
-                () -> describeNodes(nodes) + (isParked ? "\n\nNo shard serves yet." : "\n\nAll shards serve.") + " To use this cluster:\n  export "
-                        + ClusterOption.ENVIRONMENT_VARIABLE + "=" + Text.quoteForShell(clusterFile));
+                () -> describeNodes(nodes) + (isParked ? "\n\nNo shard serves yet." : "\n\nAll shards serve.")
+                        + " To use this cluster:\n  export " + ClusterOption.ENVIRONMENT_VARIABLE + "="
+                        + Text.quoteForShell(clusterFile));
         return ExitCodes.OK;
     }
 }

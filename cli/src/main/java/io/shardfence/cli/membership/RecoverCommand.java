@@ -33,7 +33,8 @@ public final class RecoverCommand extends ChangeCommand {
 
     @Option(
             names = "--resume-history",
-            description = "Instead: confirm that the nodes only lost power while volume snapshots were being taken, and that nothing was restored.")
+            description =
+                    "Instead: confirm that the nodes only lost power while volume snapshots were being taken, and that nothing was restored.")
     private boolean resumeHistory;
 
     @Option(

@@ -69,11 +69,16 @@ class VolumeSnapshotTest {
         cluster.getLocalCluster().killNodes();
         assertThat(startNodes().awaitsVolumeCommand()).isTrue();
 
-        cluster.sendPost(cluster.getFirstServer().name(), "/v1/recover/resume-history", "{\"id\":\"resume\",\"timeout_ms\":30000}")
+        cluster.sendPost(
+                        cluster.getFirstServer().name(),
+                        "/v1/recover/resume-history",
+                        "{\"id\":\"resume\",\"timeout_ms\":30000}")
                 .expectJson(200);
 
         assertThat(TestRows.readRows(cluster)).containsAllEntriesOf(rows).containsKey("in-window");
-        assertThat(cluster.runCli("start", "--stop-id", "volumes").expectExitCode(3).err())
+        assertThat(cluster.runCli("start", "--stop-id", "volumes")
+                        .expectExitCode(3)
+                        .err())
                 .contains("Discard the volume snapshots");
 
         restoreVolumes();
@@ -120,6 +125,10 @@ class VolumeSnapshotTest {
         cluster.runJson(0, "job", "throttle", "job", "--rate", "unlimited");
         waitUntil(
                 "the reshard commits",
-                () -> cluster.sendGet("coordinator-1", "/v1/jobs/job").expectJson(200).get("state").asText().equals("committed"));
+                () -> cluster.sendGet("coordinator-1", "/v1/jobs/job")
+                        .expectJson(200)
+                        .get("state")
+                        .asText()
+                        .equals("committed"));
     }
 }

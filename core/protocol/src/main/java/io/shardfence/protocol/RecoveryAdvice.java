@@ -11,9 +11,11 @@ import java.util.stream.Collectors;
 /** Tells an operator why a replica waits for its peers, and what ends the wait. */
 public record RecoveryAdvice(IntFunction<String> nodeNames, IntPredicate isKnownToRun) {
     private static final String TRUST_COMMAND = "`shardfence recover --trust-disks`";
-    private static final String OUTDATED_DISK_REMEDY = "its disk is an old volume snapshot, so it needs the other replicas to run on their current"
-            + " disks. To go back to the snapshots, stop all nodes, restore every volume again, and run `shardfence restore --volumes`. If the"
-            + " current disks are lost, " + TRUST_COMMAND + " goes on, and loses the writes since the snapshots";
+    private static final String OUTDATED_DISK_REMEDY =
+            "its disk is an old volume snapshot, so it needs the other replicas to run on their current"
+                    + " disks. To go back to the snapshots, stop all nodes, restore every volume again, and run `shardfence restore --volumes`. If the"
+                    + " current disks are lost, " + TRUST_COMMAND
+                    + " goes on, and loses the writes since the snapshots";
 
     public WaitingGroup describeWait(int node, WaitingReplica waiting) {
         WaitingGroup.Builder group = WaitingGroup.newBuilder()

@@ -8,9 +8,10 @@ public final class VolumeRestores {
     /** The {@code ClusterHistory.window_id} of a history that {@code restore --volumes --unmarked} began. */
     public static final long UNMARKED_WINDOW_ID = -1;
 
-    public static final String MARKER_REMEDY = "its data directory has the marker of a volume snapshot. If the volumes of all nodes were restored, start"
-            + " them and run `shardfence restore --volumes`. If the nodes only lost power while snapshots were being taken, run"
-            + " `shardfence recover --resume-history`. Beside a running cluster, the node goes on by itself";
+    public static final String MARKER_REMEDY =
+            "its data directory has the marker of a volume snapshot. If the volumes of all nodes were restored, start"
+                    + " them and run `shardfence restore --volumes`. If the nodes only lost power while snapshots were being taken, run"
+                    + " `shardfence recover --resume-history`. Beside a running cluster, the node goes on by itself";
 
     private VolumeRestores() {}
 

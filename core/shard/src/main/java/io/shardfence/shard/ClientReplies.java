@@ -71,7 +71,7 @@ final class ClientReplies {
     void sendResult(PendingOperation pending, Result.Builder result) {
         Operation operation = pending.operation();
         if (operation.getMaxValueBytes() > 0 && result.getValue().size() > operation.getMaxValueBytes()) {
-            result.clearValue().setCode(ResultCode.RESULT_CODE_NO_REPLY_SPACE);
+            result.clearValue().clearChecksum().setCode(ResultCode.RESULT_CODE_NO_REPLY_SPACE);
         }
 
         resultCounts[result.getCodeValue()]++;

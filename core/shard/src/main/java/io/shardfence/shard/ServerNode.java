@@ -162,8 +162,9 @@ public final class ServerNode implements Endpoint {
 
     /** Ends the Raft traffic and leaves a shutdown token, if the coordinators can grant it. Otherwise the peers revoke this server. */
     public void sealReplicas(Runnable onDurable) {
-        if (!markerKeeper.isParked() && CoordinatorTokens.canGrantTokens(
-                Topologies.listCoordinators(getTopology()).size())) {
+        if (!markerKeeper.isParked()
+                && CoordinatorTokens.canGrantTokens(
+                        Topologies.listCoordinators(getTopology()).size())) {
             raftHost.sealReplicas(onDurable);
         } else {
             onDurable.run();

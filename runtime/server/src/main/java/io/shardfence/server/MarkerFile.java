@@ -26,7 +26,8 @@ record MarkerFile(Path directory, Executor ioExecutor, Executor logicExecutor) i
     public @Nullable VolumeMarker loadMarker() {
         try {
             String text = Files.readString(getPath(), StandardCharsets.ISO_8859_1);
-            byte[] bytes = Base64.getDecoder().decode(text.substring(text.indexOf(' ') + 1).strip());
+            byte[] bytes = Base64.getDecoder()
+                    .decode(text.substring(text.indexOf(' ') + 1).strip());
             if (!text.equals(formatLine(bytes))) {
                 throw new IOException("its checksum does not match");
             }

@@ -332,13 +332,30 @@ public enum Race implements KnownRace {
             Bounds.DROPPED_ROW, "NoFalseMismatch", "The two replicas of a batch read at different log indexes."),
     UNCHECKED_REBUILD(Bounds.FLIPPED_ROWS, "NoFlippedRowSpreads", "A rebuild's source does not check its rows."),
     COPY_OUTVOTES_ORIGINAL(Bounds.DROPPED_ROW, "GoodRowSurvives", "The scrub counts a replica and its copy as two."),
-    MARKER_IS_IGNORED(Bounds.ALL_VOLUMES, "HistoryKeepsItsWrites", "A node that starts on a volume snapshot joins its groups at once."),
-    AUTOMATIC_NEW_HISTORY(Bounds.CRASH_IN_WINDOW, "OnlyCommandDiscardsWrites", "Marked nodes begin a new history without a command."),
-    OUTDATED_DISK_ANSWERS(Bounds.SERVER_VOLUMES, "HistoryKeepsItsWrites", "A disk that is known to be old answers recoveries before it has caught up."),
-    REBUILDING_VOLUME_COUNTS(Bounds.ALL_VOLUMES, "EarlierWriteSurvives", "A volume from during a rebuild counts towards the restored majority."),
-    UNVERIFIED_LEADER_RELEASES(Bounds.ALL_VOLUMES, "VolumeAwaitsCommand", "A leader that is not verified decides on a node's marker."),
-    RESTORE_BESIDE_VERIFIED_NODE(Bounds.ALL_VOLUMES, "OneHistoryIsVerified", "A restore of volumes ignores a running node of the old history."),
-    RELEASED_MARKER_STAYS(Bounds.ALL_VOLUMES, "VolumeAwaitsCommand", "An old disk that has rejoined its history still passes for a volume snapshot."),
+    MARKER_IS_IGNORED(
+            Bounds.ALL_VOLUMES,
+            "HistoryKeepsItsWrites",
+            "A node that starts on a volume snapshot joins its groups at once."),
+    AUTOMATIC_NEW_HISTORY(
+            Bounds.CRASH_IN_WINDOW, "OnlyCommandDiscardsWrites", "Marked nodes begin a new history without a command."),
+    OUTDATED_DISK_ANSWERS(
+            Bounds.SERVER_VOLUMES,
+            "HistoryKeepsItsWrites",
+            "A disk that is known to be old answers recoveries before it has caught up."),
+    REBUILDING_VOLUME_COUNTS(
+            Bounds.ALL_VOLUMES,
+            "EarlierWriteSurvives",
+            "A volume from during a rebuild counts towards the restored majority."),
+    UNVERIFIED_LEADER_RELEASES(
+            Bounds.ALL_VOLUMES, "VolumeAwaitsCommand", "A leader that is not verified decides on a node's marker."),
+    RESTORE_BESIDE_VERIFIED_NODE(
+            Bounds.ALL_VOLUMES,
+            "OneHistoryIsVerified",
+            "A restore of volumes ignores a running node of the old history."),
+    RELEASED_MARKER_STAYS(
+            Bounds.ALL_VOLUMES,
+            "VolumeAwaitsCommand",
+            "An old disk that has rejoined its history still passes for a volume snapshot."),
     LOAD_BEFORE_FENCE(Bounds.THREE_RESTORERS, "NoPartialRestore", "A restore loads before every shard has its token."),
     RESUME_SKIPS_CHECK(Bounds.THREE_RESTORERS, "UserRowsAreKept", "A resumed restore skips the check for rows."),
     FORMER_RESTORER_LOADS(Bounds.THREE_RESTORERS, "RestoredRowsAreExact", "A shard serves a restore that has ended."),

@@ -77,8 +77,9 @@ class VolumeMarkerTest {
         Outcome outcome = restoreVolumes(OUTCOME_STATUS_OK);
         assertThat(readValue()).contains("before");
         assertThat(restoreVolumes(OUTCOME_STATUS_OK).getHistoryId()).isEqualTo(outcome.getHistoryId());
-        simulation.waitUntil("the markers are deleted", () -> nodes.stream()
-                .allMatch(node -> node.getDisk().getMarker() == null));
+        simulation.waitUntil(
+                "the markers are deleted",
+                () -> nodes.stream().allMatch(node -> node.getDisk().getMarker() == null));
         assertThat(nodes).allMatch(node -> node.getHistory().getHistory().getParentId() == oldHistoryId);
     }
 
@@ -161,7 +162,8 @@ class VolumeMarkerTest {
     void commandIsRefusedWhileANodeOfTheOldHistoryRuns(int runningIndex) {
         takeSnapshots();
         SimulatedNode running = nodes.get(runningIndex);
-        List<SimulatedNode> others = nodes.stream().filter(node -> !node.equals(running)).toList();
+        List<SimulatedNode> others =
+                nodes.stream().filter(node -> !node.equals(running)).toList();
         others.forEach(node -> node.replaceDisk(snapshots.get(node).copy()));
         startNodes(others);
 
@@ -182,7 +184,8 @@ class VolumeMarkerTest {
         writeValue("before");
         takeSnapshots();
 
-        assertThat(restoreCluster().getExcludedNodesList()).containsExactly(dead.getInfo().getName());
+        assertThat(restoreCluster().getExcludedNodesList())
+                .containsExactly(dead.getInfo().getName());
         assertThat(readValue()).contains("before");
         assertThat(dead.getHistory().isVerified()).isFalse();
 
@@ -196,7 +199,8 @@ class VolumeMarkerTest {
         servers.get(0).getProcess().crash();
         simulation.getScheduler().runFor(3_000);
         cluster.getNetwork()
-                .addFilter((sender, receiver, lane, message) -> sender != servers.get(1).getId() || !message.hasVolume());
+                .addFilter((sender, receiver, lane, message) ->
+                        sender != servers.get(1).getId() || !message.hasVolume());
 
         Outcome stop = runCommand(Commands.createVolumeStop("snapshots"));
         Outcome start = runCommand(Commands.createStartByStopId("start", "snapshots"));
@@ -281,7 +285,8 @@ class VolumeMarkerTest {
         requireOk(Commands.createVolumeStop("first"));
         copyDisks(coordinators);
         requireOk(Commands.createVolumeStop("second"));
-        assertThat(requireOk(Commands.createStartByStopId("end-second", "second")).getVolumesConsistent())
+        assertThat(requireOk(Commands.createStartByStopId("end-second", "second"))
+                        .getVolumesConsistent())
                 .isTrue();
         copyDisks(servers);
         assertThat(requireOk(Commands.createStartByStopId("end-first", "first")).getVolumesConsistent())
@@ -296,9 +301,11 @@ class VolumeMarkerTest {
     void jobThatWasAbortedBetweenTwoSnapshotsComesBackPausedAndCanFinish() {
         requireOk(Commands.createStart("release"));
         requireOk(Commands.createReshard("job", "0%..100%", 1));
-        simulation.waitUntil("a copy has begun", () -> coordinators.stream()
-                .anyMatch(node -> node.getCoordinator().getView().getCopies().stream()
-                        .anyMatch(copy -> copy.getMoveId() != 0)));
+        simulation.waitUntil(
+                "a copy has begun",
+                () -> coordinators.stream()
+                        .anyMatch(node -> node.getCoordinator().getView().getCopies().stream()
+                                .anyMatch(copy -> copy.getMoveId() != 0)));
         requireOk(Commands.createVolumeStop("snapshots"));
         copyDisks(coordinators);
         requireOk(Commands.createAbort("abort", "job", true));
@@ -309,8 +316,9 @@ class VolumeMarkerTest {
         simulation.getScheduler().runFor(5_000);
         assertThat(readJobState()).isEqualTo(JobState.JOB_STATE_PAUSED);
         requireOk(Commands.createResume("resume", "job"));
-        simulation.waitWhile(() ->
-                Optional.of(readJobState()).filter(state -> state != JobState.JOB_STATE_COMMITTED).map(Enum::name));
+        simulation.waitWhile(() -> Optional.of(readJobState())
+                .filter(state -> state != JobState.JOB_STATE_COMMITTED)
+                .map(Enum::name));
         assertThat(readValue()).contains("before");
     }
 
@@ -392,7 +400,8 @@ class VolumeMarkerTest {
         String stopId = "snapshots-" + ++lastCommandNumber;
         requireOk(Commands.createVolumeStop(stopId));
         copyDisks(nodes);
-        assertThat(requireOk(Commands.createStartByStopId("end-" + stopId, stopId)).getVolumesConsistent())
+        assertThat(requireOk(Commands.createStartByStopId("end-" + stopId, stopId))
+                        .getVolumesConsistent())
                 .isTrue();
         writeValue("after");
     }
@@ -424,9 +433,10 @@ class VolumeMarkerTest {
         requireOk(Commands.createStartByHold("release", "default"));
         List<SimulatedNode> laterNodes = new ArrayList<>();
         for (SimulatedNode node : replaced) {
-            laterNodes.add(
-                    addNode(ChangeNodeCommand.newBuilder().setRemove(node.getInfo().getName()), node));
-            simulation.waitUntil("the node has left", () -> !cluster.getMembers().contains(node));
+            laterNodes.add(addNode(
+                    ChangeNodeCommand.newBuilder().setRemove(node.getInfo().getName()), node));
+            simulation.waitUntil(
+                    "the node has left", () -> !cluster.getMembers().contains(node));
             simulation.getScheduler().runFor(5_000);
         }
         return laterNodes;

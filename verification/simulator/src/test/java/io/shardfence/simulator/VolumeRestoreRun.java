@@ -109,7 +109,8 @@ final class VolumeRestoreRun {
         Optional<SimulatedNode> dead = nodes.stream()
                 .filter(node -> !node.isCoordinator())
                 .findFirst()
-                .filter(node -> procedure == Procedure.MARKED && cluster.getShape().replicaCount() > 1 && random.nextBoolean());
+                .filter(node ->
+                        procedure == Procedure.MARKED && cluster.getShape().replicaCount() > 1 && random.nextBoolean());
         dead.ifPresent(node -> {
             // Without it a repair would begin in the window.
             runCommand(Commands.createMaintenance("dead", node.getInfo().getName(), 3_600_000));
@@ -136,7 +137,8 @@ final class VolumeRestoreRun {
         }
         if (procedure == Procedure.POWER_CUT) {
             cutPower(nodes);
-        } else if (runCommand(Commands.createStartByStopId("start", "snapshots")).getVolumesConsistent()) {
+        } else if (runCommand(Commands.createStartByStopId("start", "snapshots"))
+                .getVolumesConsistent()) {
             restoreMarkedVolumes(disks, promisedFloors);
         } else {
             // The operator discards the snapshots. What remains to check is that the window has done no harm.
@@ -210,7 +212,8 @@ final class VolumeRestoreRun {
         }
         if (areAllStarted && random.nextBoolean()) {
             SimulatedNode node = Draws.pickOne(random, started);
-            scheduler.schedule(random.nextInt(1_000), () -> NodeFaults.crashNode(node).run());
+            scheduler.schedule(
+                    random.nextInt(1_000), () -> NodeFaults.crashNode(node).run());
         }
         Command restore = Commands.createVolumeRestore("restore", false);
         OutcomeStatus status = Operators.runCommand(simulation, restore, 20_000).getStatus();

@@ -19,7 +19,10 @@ class VolumeRestoreTest {
     @Test
     void restoredClusterKeepsLaterWritesAndStopsAndStillMoves() {
         assertThat(runSeeds(Procedure.MARKED))
-                .contains(VolumeProbe.RESTORED_DISK_STARTED, VolumeProbe.CRASH_IN_WINDOW_RELEASED, RaftProbe.BRANCH_STARTED);
+                .contains(
+                        VolumeProbe.RESTORED_DISK_STARTED,
+                        VolumeProbe.CRASH_IN_WINDOW_RELEASED,
+                        RaftProbe.BRANCH_STARTED);
     }
 
     @Test

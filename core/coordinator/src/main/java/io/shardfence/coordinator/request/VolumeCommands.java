@@ -61,7 +61,13 @@ public final class VolumeCommands {
 
     private record Refusal(Command command, Outcome outcome, long timeMs) {}
 
-    public VolumeCommands(Environment env, NodeHistory history, MarkerKeeper keeper, Supplier<Topology> topology, Supplier<@Nullable LocalReplica> local, RequestRouter router) {
+    public VolumeCommands(
+            Environment env,
+            NodeHistory history,
+            MarkerKeeper keeper,
+            Supplier<Topology> topology,
+            Supplier<@Nullable LocalReplica> local,
+            RequestRouter router) {
         this.env = env;
         this.history = history;
         this.keeper = keeper;
@@ -96,7 +102,8 @@ public final class VolumeCommands {
             if (!message.getVolume().hasNotice() || !awaitsLoggedRestore()) {
                 keeper.onMessage(peer, message.getVolume());
             }
-        } else if (message.hasAdminRequest() && (isParked || command.hasRestoreVolumes() || command.hasResumeHistory())) {
+        } else if (message.hasAdminRequest()
+                && (isParked || command.hasRestoreVolumes() || command.hasResumeHistory())) {
             onRequest(peer, message.getAdminRequest());
         } else {
             return isParked;
@@ -106,7 +113,9 @@ public final class VolumeCommands {
 
     private void onRequest(int peer, AdminRequest request) {
         Command command = request.getCommand();
-        String problem = command.hasRestoreVolumes() || command.hasResumeHistory() ? RequestValidator.findProblem(request) : null;
+        String problem = command.hasRestoreVolumes() || command.hasResumeHistory()
+                ? RequestValidator.findProblem(request)
+                : null;
         if (problem != null) {
             sendFailure(peer, request, Outcomes.createInvalid(problem));
         } else if (command.hasRestoreVolumes()) {
@@ -148,7 +157,8 @@ public final class VolumeCommands {
         long windowId = report.getMarker().getWindowId();
         boolean isRestored = VolumeRestores.isRestoredFrom(history.getHistory(), report.getMarker());
         if (history.isVerified() || isRestored || windowId == state.volumes.getResumedWindowId()) {
-            // Without a window or a restore, the marker is left over from an `--unmarked` restore that began no history.
+            // Without a window or a restore, the marker is left over from an `--unmarked` restore that began no
+            // history.
             MarkerVerdict.Builder verdict = MarkerVerdict.newBuilder()
                     .setVerdictId(report.getVerdictId())
                     .setOutdated((isRestored || windowId != 0) && state.volumes.isOutdated(node, windowId))
@@ -168,14 +178,19 @@ public final class VolumeCommands {
     private void restoreVolumes(int peer, AdminRequest request) {
         Command command = request.getCommand().toBuilder().clearVolumeRestore().build();
         if (!needsAttempt(command)) {
-            // The coordinators may have restarted before the servers followed them, and only the command can repeat the evidence.
+            // The coordinators may have restarted before the servers followed them, and only the command can repeat the
+            // evidence.
             ClusterState state = getState();
             hasRestoreCommand |= state != null && state.volumes.isRestoredHoldInPlace();
             scheduleTick();
             if (!keeper.isParked() && !history.isVerified() && !hasRestoreCommand && !awaitsLoggedRestore()) {
                 // Coordinators from after the snapshots must not refuse a command that the restored ones will take.
-                sendFailure(peer, request, Outcomes.createRetryable("coordinator " + Membership.getNodeName(topology.get(), env.nodeId())
-                        + " has no marker of a volume snapshot, and is not verified; for volumes without markers, add --unmarked"));
+                sendFailure(
+                        peer,
+                        request,
+                        Outcomes.createRetryable(
+                                "coordinator " + Membership.getNodeName(topology.get(), env.nodeId())
+                                        + " has no marker of a volume snapshot, and is not verified; for volumes without markers, add --unmarked"));
                 return;
             }
             routeUnlessParked(
@@ -257,7 +272,9 @@ public final class VolumeCommands {
                 history.setVerified(true);
             }
             hasRestoreCommand = false;
-        } else if (accepted != null && findLedReplica() != null && env.scheduler().getNowMs() >= nextSubmissionMs) {
+        } else if (accepted != null
+                && findLedReplica() != null
+                && env.scheduler().getNowMs() >= nextSubmissionMs) {
             // The caller may have gone, and nothing else could end the wait.
             nextSubmissionMs = env.scheduler().getNowMs() + RESTORE_SUBMISSION_INTERVAL_MS;
             router.onRequest(
@@ -272,7 +289,9 @@ public final class VolumeCommands {
     /** Returns the restore that this node has accepted and whose history it has adopted, until its marker is deleted. */
     private @Nullable Command findAcceptedRestore() {
         VolumeMarker marker = keeper.getMarker();
-        return marker != null && marker.hasRestore() && VolumeRestores.getAcceptedHistory(marker).getId() == history.getId()
+        return marker != null
+                        && marker.hasRestore()
+                        && VolumeRestores.getAcceptedHistory(marker).getId() == history.getId()
                 ? marker.getRestore()
                 : null;
     }
@@ -291,7 +310,8 @@ public final class VolumeCommands {
             recordRefusal(
                     attempt,
                     hasCoordinatorInChildHistory()
-                            ? Outcomes.createRetryable("other coordinators have begun a new history; here, " + refused.reason())
+                            ? Outcomes.createRetryable(
+                                    "other coordinators have begun a new history; here, " + refused.reason())
                             : Outcomes.createRejected(refused.reason()));
         } else if (result instanceof VolumeRestorer.Unfinished unfinished) {
             recordRefusal(attempt, Outcomes.createRetryable(unfinished.reason()));
@@ -302,7 +322,8 @@ public final class VolumeCommands {
     private boolean hasCoordinatorInChildHistory() {
         return Topologies.listCoordinators(topology.get()).stream()
                 .map(node -> history.getPeerStatus(node).getHistory())
-                .anyMatch(peerHistory -> peerHistory.getWindowId() != 0 && peerHistory.getParentId() == history.getId());
+                .anyMatch(
+                        peerHistory -> peerHistory.getWindowId() != 0 && peerHistory.getParentId() == history.getId());
     }
 
     private void recordRefusal(VolumeRestorer attempt, Outcome outcome) {

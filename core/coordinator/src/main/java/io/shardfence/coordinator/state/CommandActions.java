@@ -270,7 +270,8 @@ public final class CommandActions {
     }
 
     private static Command getArguments(Command command) {
-        Command.Builder arguments = command.toBuilder().clearCaller().clearInvocation().clearVolumeRestore();
+        Command.Builder arguments =
+                command.toBuilder().clearCaller().clearInvocation().clearVolumeRestore();
         if (command.hasStart()) {
             arguments.getStartBuilder().clearObservedHolds().clearOnlyOwn();
         } else if (command.hasAbandonRestore()) {

@@ -91,7 +91,8 @@ public final class VolumeActions {
 
     /** Returns whether the volumes of the open window are known not to fit together. */
     public boolean hasProblem() {
-        return listWindowHolds().stream().anyMatch(hold -> hold.getVolumeSnapshots().hasProblem());
+        return listWindowHolds().stream()
+                .anyMatch(hold -> hold.getVolumeSnapshots().hasProblem());
     }
 
     /** Returns whether a hold remains that came back with the latest restore of volumes. */
@@ -130,7 +131,9 @@ public final class VolumeActions {
             outcome.setVolumesConsistent(snapshots.getReady() && !snapshots.hasProblem());
             if (!outcome.getVolumesConsistent()) {
                 outcome.setReason("the volumes may not fit together, because "
-                        + (snapshots.hasProblem() ? snapshots.getProblem() : "the stop had not finished preparing the nodes"));
+                        + (snapshots.hasProblem()
+                                ? snapshots.getProblem()
+                                : "the stop had not finished preparing the nodes"));
             }
         }
         if (listWindowHolds().isEmpty()) {
@@ -154,26 +157,31 @@ public final class VolumeActions {
             restoreOutcome = beginHistory(history, command.getVolumeRestore().getExcludedNodesList());
             return restoreOutcome;
         }
-        // A repetition with another id succeeds for as long as the restored hold keeps the cluster as the restore left it.
+        // A repetition with another id succeeds for as long as the restored hold keeps the cluster as the restore left
+        // it.
         boolean isRepetition = restoreOutcome.getHistoryId().equals(Histories.formatId(history.getId()))
                 && (command.getRestoreVolumes().getUnmarked() || isRestoredHoldInPlace());
         return isRepetition
                 ? restoreOutcome
-                : Outcomes.createRejected("the coordinators are running in history " + Histories.formatId(history.getId())
-                        + ", and not on volume snapshots. Stop every node, and restore every volume. For volumes that were copied"
-                        + " without `hold-while` or `stop --volume-snapshots`, add --unmarked");
+                : Outcomes.createRejected(
+                        "the coordinators are running in history " + Histories.formatId(history.getId())
+                                + ", and not on volume snapshots. Stop every node, and restore every volume. For volumes that were copied"
+                                + " without `hold-while` or `stop --volume-snapshots`, add --unmarked");
     }
 
     private Outcome beginHistory(ClusterHistory history, List<Integer> excludedNodes) {
         Outcome.Builder outcome = Outcomes.createOk().setHistoryId(Histories.formatId(history.getId()));
         // An abort from after the snapshots is lost with that history, so no job may go on unasked.
         for (Job job : state.getActiveJobs()) {
-            state.jobActions.updateJob(
-                    UpdateJobCommand.newBuilder().setJob(job.getId()).setPaused(true).build());
+            state.jobActions.updateJob(UpdateJobCommand.newBuilder()
+                    .setJob(job.getId())
+                    .setPaused(true)
+                    .build());
             outcome.addPausedJobs(job.getId());
         }
         Topology.Builder topology = state.getTopology().toBuilder().setHistoryId(history.getId());
-        // No chunk moves in a window, so a shard's fence from a later volume is safe to reset. Unmarked volumes may be from any time.
+        // No chunk moves in a window, so a shard's fence from a later volume is safe to reset. Unmarked volumes may be
+        // from any time.
         if (history.getWindowId() != VolumeRestores.UNMARKED_WINDOW_ID) {
             topology.setHistoryNumber(topology.getHistoryNumber() + 1);
             state.moves.restartCopies();
@@ -191,7 +199,9 @@ public final class VolumeActions {
 
     private boolean openWindow(String stopId, boolean areCoordinatorsSettled) {
         Hold hold = state.holds.findHold(stopId);
-        if (hold == null || !hold.hasVolumeSnapshots() || hold.getVolumeSnapshots().hasWindowId()) {
+        if (hold == null
+                || !hold.hasVolumeSnapshots()
+                || hold.getVolumeSnapshots().hasWindowId()) {
             return false;
         }
         if (!isOpen || hasProblem()) {
@@ -204,7 +214,8 @@ public final class VolumeActions {
             oldestWindowIds.keySet().retainAll(Set.copyOf(nodes));
             nodes.forEach(node -> oldestWindowIds.putIfAbsent(node, windowId));
         }
-        // The leader has waited until the shards logged the pause of their replica moves, so the members are compared from here on.
+        // The leader has waited until the shards logged the pause of their replica moves, so the members are compared
+        // from here on.
         boolean isSettled = areCoordinatorsSettled && Topologies.countChangingShards(state.getTopology()) == 0;
         Hold opened = hold.toBuilder()
                 .setMembersUnchanged(isSettled)

@@ -118,7 +118,8 @@ public final class SnapshotWindowDriver {
             listAwaitedNodes().forEach(node -> sendNotice(node, notice));
         }
         if (!clearedNodes.isEmpty()) {
-            proposeAction(WindowAction.newBuilder().setCleared(NodeIds.newBuilder().addAllNodes(clearedNodes)));
+            proposeAction(
+                    WindowAction.newBuilder().setCleared(NodeIds.newBuilder().addAllNodes(clearedNodes)));
         } else if (notice.getOpen() && volumes.getMarkedNodes().isEmpty()) {
             markReadyIfComplete();
         } else if (notice.getOpen() && hasChangedGroups && !isProposing && !volumes.hasProblem()) {
@@ -153,15 +154,18 @@ public final class SnapshotWindowDriver {
     }
 
     private void markReadyIfComplete() {
-        boolean awaitsNode = (mayAwaitStragglers(notice.getWindowId()) || context.getNowMs() - noticeTimeMs < MIN_REPORT_WAIT_MS)
-                && (context.awaitsFirstReports()
-                        || listAwaitedNodes().stream()
-                                .anyMatch(node -> context.liveness().isWorking(node) && !intactGroups.containsKey(node)));
+        boolean awaitsNode =
+                (mayAwaitStragglers(notice.getWindowId()) || context.getNowMs() - noticeTimeMs < MIN_REPORT_WAIT_MS)
+                        && (context.awaitsFirstReports()
+                                || listAwaitedNodes().stream()
+                                        .anyMatch(node ->
+                                                context.liveness().isWorking(node) && !intactGroups.containsKey(node)));
         // A window with a problem is of no use for a restore, so the command that it holds up may as well run.
         if (!awaitsNode
                 && !intactGroups.isEmpty()
                 && (volumes.hasProblem() || findGaps(intactGroups.keySet()).isEmpty())) {
-            proposeAction(WindowAction.newBuilder().setReady(NodeIds.newBuilder().addAllNodes(intactGroups.keySet())));
+            proposeAction(
+                    WindowAction.newBuilder().setReady(NodeIds.newBuilder().addAllNodes(intactGroups.keySet())));
         }
     }
 
@@ -180,7 +184,8 @@ public final class SnapshotWindowDriver {
 
     private void holdReply(AdminCall call, AdminReply.Builder reply) {
         CommandReply command = reply.getCommand();
-        if (!call.isAnswered() && (command.getSafeToSnapshot() || command.getOutcome().hasVolumesConsistent())) {
+        if (!call.isAnswered()
+                && (command.getSafeToSnapshot() || command.getOutcome().hasVolumesConsistent())) {
             heldReplies.put(call, command);
             followWindow();
             answerIfDue(call, command);
@@ -205,7 +210,8 @@ public final class SnapshotWindowDriver {
                     .setOpenForStop(hold.getStopId())
                     .setCoordinatorsSettled(context.replica().hasTargetMembers()));
             return;
-        } else if (!hold.getVolumeSnapshots().getReady() && !hold.getVolumeSnapshots().hasProblem()) {
+        } else if (!hold.getVolumeSnapshots().getReady()
+                && !hold.getVolumeSnapshots().hasProblem()) {
             return;
         }
         heldReplies.remove(call);

@@ -103,18 +103,20 @@ public final class VolumeRestorer {
 
     private Optional<String> checkMarkedVolumes(Collection<String> verifiedNodes) {
         if (!verifiedNodes.isEmpty()) {
-            return Optional.of("the history of the snapshots is still running on " + MarkedQuorums.joinFirst(verifiedNodes)
-                    + "; stop every such node, and restore or empty its data directory");
+            return Optional.of(
+                    "the history of the snapshots is still running on " + MarkedQuorums.joinFirst(verifiedNodes)
+                            + "; stop every such node, and restore or empty its data directory");
         }
-        List<String> otherWindows = listNodes(node -> hasMarker(node) && getMarker(node).getWindowId() != windowId);
+        List<String> otherWindows =
+                listNodes(node -> hasMarker(node) && getMarker(node).getWindowId() != windowId);
         if (!otherWindows.isEmpty()) {
             return Optional.of("the markers differ: the volume of " + nodeNames.get(env.nodeId())
                     + " is from the snapshots that began at " + Instant.ofEpochMilli(windowId / 1_000)
                     + ", and other snapshots are on " + MarkedQuorums.joinFirst(otherWindows)
                     + "; restore one set, and stop or empty the nodes that have no volume in it");
         }
-        List<String> otherMembers = listNodes(node -> hasMarker(node)
-                && !getReport(node).getPlacementDecision().equals(topology.getPlacementDecision()));
+        List<String> otherMembers = listNodes(node ->
+                hasMarker(node) && !getReport(node).getPlacementDecision().equals(topology.getPlacementDecision()));
         if (!otherMembers.isEmpty()) {
             return Optional.of("nodes or replicas changed between the snapshot of " + nodeNames.get(env.nodeId())
                     + " and that of " + MarkedQuorums.joinFirst(otherMembers)
@@ -122,16 +124,19 @@ public final class VolumeRestorer {
         }
         return MarkedQuorums.findGaps(
                         topology,
-                        (node, group) -> hasMarker(node) && getMarker(node).getIntactGroupsList().contains(group),
+                        (node, group) -> hasMarker(node)
+                                && getMarker(node).getIntactGroupsList().contains(group),
                         nodeNames::get)
-                .map(gaps -> "no majority of the replicas runs on a usable volume snapshot in " + gaps
-                        + "; restore and start those nodes, and repeat the command. With --unmarked the other groups resume without them");
+                .map(
+                        gaps -> "no majority of the replicas runs on a usable volume snapshot in " + gaps
+                                + "; restore and start those nodes, and repeat the command. With --unmarked the other groups resume without them");
     }
 
     private Optional<String> checkUnmarkedVolumes() {
         return MarkedQuorums.findGaps(
                         topology, (node, group) -> group != Groups.COORDINATOR || isAdmitted(node), nodeNames::get)
-                .map(gaps -> "no majority of the replicas runs in " + gaps + "; start those nodes, and repeat the command");
+                .map(gaps ->
+                        "no majority of the replicas runs in " + gaps + "; start those nodes, and repeat the command");
     }
 
     /** Continues the restore that most nodes have accepted. The hedges of one call propose the same id, so that they cannot split the nodes. */
@@ -150,8 +155,9 @@ public final class VolumeRestorer {
         }
         Command.Builder restore = command.toBuilder();
         restore.getVolumeRestoreBuilder()
-                .addAllExcludedNodes(
-                        nodeNames.keySet().stream().filter(node -> !isAdmitted(node)).toList())
+                .addAllExcludedNodes(nodeNames.keySet().stream()
+                        .filter(node -> !isAdmitted(node))
+                        .toList())
                 .getHistoryBuilder()
                 .setId(
                         command.getInvocation() == 0
@@ -183,7 +189,9 @@ public final class VolumeRestorer {
 
     private void sendRequests(IntPredicate isReceiver, RestoreRequest.Builder request) {
         VolumeMessage.Builder message = VolumeMessage.newBuilder().setRestoreRequest(request.setRequestId(requestId));
-        nodeNames.keySet().stream().filter(isReceiver::test).forEach(node -> MarkerKeeper.sendMessage(env, node, message));
+        nodeNames.keySet().stream()
+                .filter(isReceiver::test)
+                .forEach(node -> MarkerKeeper.sendMessage(env, node, message));
     }
 
     private boolean isUnmarked() {

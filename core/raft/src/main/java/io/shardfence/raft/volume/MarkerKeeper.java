@@ -159,7 +159,10 @@ public final class MarkerKeeper {
         if (marker == null || isSaving || !history.adoptChild(child)) {
             return;
         }
-        LOG.info("node {} has joined history {} after a restore of volumes", env.nodeId(), Histories.formatId(child.getId()));
+        LOG.info(
+                "node {} has joined history {} after a restore of volumes",
+                env.nodeId(),
+                Histories.formatId(child.getId()));
         clearedWindowId = 0;
         nextReportMs = 0;
         boolean isAccepted = VolumeRestores.getAcceptedHistory(marker).getId() == child.getId();
@@ -171,7 +174,11 @@ public final class MarkerKeeper {
 
     /** Starts a parked coordinator's replica on an operator's statement that nothing was restored. The leader then decides on the servers. */
     public void resumeHistory() {
-        if (isCoordinator && isParked() && marker != null && !marker.hasRestore() && marker.getHistoryId() == history.getId()) {
+        if (isCoordinator
+                && isParked()
+                && marker != null
+                && !marker.hasRestore()
+                && marker.getHistoryId() == history.getId()) {
             LOG.warn("node {} resumes its history by `recover --resume-history`", env.nodeId());
             startReplicas();
         }
@@ -254,16 +261,19 @@ public final class MarkerKeeper {
 
     private void recoverRestoredDisk(VolumeMarker restored) {
         env.tracer().hitProbe(VolumeProbe.RESTORED_DISK_STARTED);
-        raftHost.setDiskTrust(group -> restored.getWindowId() == 0 || restored.getIntactGroupsList().contains(group)
-                ? DiskTrust.RESTORED
-                : DiskTrust.OUTDATED);
+        raftHost.setDiskTrust(group ->
+                restored.getWindowId() == 0 || restored.getIntactGroupsList().contains(group)
+                        ? DiskTrust.RESTORED
+                        : DiskTrust.OUTDATED);
         isRecovering = true;
         startReplicas();
     }
 
     private void recoverOutdatedDisk() {
         env.tracer().hitProbe(VolumeProbe.OUTDATED_DISK_STARTED);
-        LOG.warn("the disk of node {} is an old volume snapshot, so its replicas count only once they have caught up", env.nodeId());
+        LOG.warn(
+                "the disk of node {} is an old volume snapshot, so its replicas count only once they have caught up",
+                env.nodeId());
         raftHost.setDiskTrust(group -> DiskTrust.OUTDATED);
         isRecovering = true;
         startReplicas();
@@ -354,6 +364,10 @@ public final class MarkerKeeper {
     }
 
     public static void sendMessage(Environment env, int node, VolumeMessage.Builder message) {
-        env.network().send(node, Lane.CONTROL, Envelope.newBuilder().setVolume(message).build());
+        env.network()
+                .send(
+                        node,
+                        Lane.CONTROL,
+                        Envelope.newBuilder().setVolume(message).build());
     }
 }

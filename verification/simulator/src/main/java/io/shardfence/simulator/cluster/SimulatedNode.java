@@ -279,7 +279,15 @@ public final class SimulatedNode {
             boolean bootstrap =
                     (forcesBootstrap || cluster.getTopology().getVersion() == 0) && !damagedStores.hasKeptStores();
             coordinator = new CoordinatorNode(
-                    env, logStore, stateStore, disk, new FakeMarkerStore(disk, process), spec, bootstrap, rules.createCoordinatorRules(), options);
+                    env,
+                    logStore,
+                    stateStore,
+                    disk,
+                    new FakeMarkerStore(disk, process),
+                    spec,
+                    bootstrap,
+                    rules.createCoordinatorRules(),
+                    options);
             port.addEndpoint(coordinator);
             coordinator.enableStoreReplacement(damagedStores);
             coordinator.start();

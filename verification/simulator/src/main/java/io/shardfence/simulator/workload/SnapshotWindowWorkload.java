@@ -71,7 +71,10 @@ public final class SnapshotWindowWorkload {
                     .setCommand(Commands.createHistoryResume(recorder.createCommandId("resume")))
                     .build();
             client.client()
-                    .sendAdminRequest(request, COMMAND_TIMEOUT_MS, reply -> client.process().crash());
+                    .sendAdminRequest(
+                            request,
+                            COMMAND_TIMEOUT_MS,
+                            reply -> client.process().crash());
         }
     }
 }
