@@ -39,3 +39,10 @@ permanent fault.
 
 One regression test withheld topologies from a server by dropping coordinator heartbeats. The relay delivered them anyway, so the
 filter now drops relayed ones too.
+
+## Revised: only discoveries are flooded
+
+The flood at "the worst moment" did bring a cluster of 400 servers down; see [the coordinators' overload](coordinator-overload.md). The objection to a
+learned route above holds only for a route that is reversed. The leader now floods a discovery, the server floods the reply, and each
+direction keeps the path that arrived first. The handover is unchanged, except that a leader with a backlog does not hand over.
+`PartialPartitionTest` passed without a change.

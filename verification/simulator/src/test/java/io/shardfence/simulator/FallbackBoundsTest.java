@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeNetwork;
+import io.shardfence.protocol.wire.AddShardsCommand;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.TokenRedemption;
 import io.shardfence.protocol.wire.Topology;
@@ -59,8 +61,8 @@ class FallbackBoundsTest {
             cluster.getNetwork().blockLink(server, coordinator);
         }
         simulation.getScheduler().runFor(5_000);
-        List<Envelope> relays = recordMessages(message ->
-                message.getRelay().hasMessage() && message.getRelay().getDestination() == server);
+        List<Envelope> relays = recordMessages(
+                message -> message.getRelay().hasMessage() && message.getRelay().getDestination() == server);
         simulation.waitUntil("a message is relayed", () -> !relays.isEmpty());
         List<Integer> route = relays.get(0).getRelay().getRouteList();
 
@@ -78,8 +80,8 @@ class FallbackBoundsTest {
         SimulatedNode previousLeader = getLeader();
         List<Envelope> directives = new ArrayList<>();
         previousLeader.getProcess().crash();
-        simulation.waitUntil("a leader is elected", () -> cluster.findCoordinatorLeader()
-                .isPresent());
+        simulation.waitUntil(
+                "a leader is elected", () -> cluster.findCoordinatorLeader().isPresent());
         simulation.getScheduler().runFor(100);
         cluster.getNetwork()
                 .addFilter((sender, receiver, lane, message) -> !message.hasDirective() || directives.add(message));
@@ -106,7 +108,12 @@ class FallbackBoundsTest {
             return false;
         });
 
-        simulation.requireOutcome(Commands.createAddShards("add", 1), OUTCOME_STATUS_OK);
+        simulation.requireOutcome(
+                Command.newBuilder()
+                        .setId("add")
+                        .setAddShards(AddShardsCommand.newBuilder().setCount(1))
+                        .build(),
+                OUTCOME_STATUS_OK);
         simulation.getScheduler().runFor(15_000);
 
         assertThat(byteCountsByTimeUs.values()).allMatch(byteCount -> byteCount < 1_100_000);
@@ -122,12 +129,14 @@ class FallbackBoundsTest {
                 .build();
 
         for (int count = 0; count < 10; count++) {
-            cluster.getNetwork().injectMessage(COORDINATOR_COUNT + 1, getLeader().getId(), request, 0);
+            cluster.getNetwork()
+                    .injectMessage(COORDINATOR_COUNT + 1, getLeader().getId(), request, 0);
         }
         simulation.getScheduler().runFor(1_000);
 
-        assertThat(replies).singleElement().matches(reply -> reply.getTokenRedemption()
-                .getGranted());
+        assertThat(replies)
+                .singleElement()
+                .matches(reply -> reply.getTokenRedemption().getGranted());
     }
 
     @Test
@@ -152,7 +161,8 @@ class FallbackBoundsTest {
                 .setKnownTopologyVersion(knownVersion)
                 .setKnownTopologyLeadershipId(knownLeadershipId)
                 .build();
-        return simulation.requireReply(callback -> cluster.startClient().client().sendAdminRequest(request, 5_000, callback));
+        return simulation.requireReply(
+                callback -> cluster.startClient().client().sendAdminRequest(request, 5_000, callback));
     }
 
     private void startCluster(int serverCount, int shardCount) {
@@ -179,6 +189,8 @@ class FallbackBoundsTest {
     }
 
     private List<SimulatedNode> listServers() {
-        return cluster.getAllNodes().stream().filter(node -> !node.isCoordinator()).toList();
+        return cluster.getAllNodes().stream()
+                .filter(node -> !node.isCoordinator())
+                .toList();
     }
 }
