@@ -53,14 +53,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The logic of one server process: any number of shard replicas, without I/O and on one thread. */
 public final class ServerNode implements Endpoint {
     private static final int MAX_REPORTED_ARCHIVE_COUNT = 8;
-    private static final Logger LOG = LoggerFactory.getLogger(ServerNode.class);
-
     static final long TICK_INTERVAL_MS = 20;
     private static final long HEARTBEAT_INTERVAL_MS = 500;
     /** Long enough for an acknowledgement to arrive through a relay. */

@@ -64,6 +64,17 @@ class CoordinatorOverloadTest {
         requireStop("stop", true, STOP_TIMEOUT_MS);
     }
 
+    @Test
+    void everyServerIsVerifiedAfterAColdStart() {
+        startCluster();
+        cluster.getAllNodes().forEach(node -> node.getProcess().powerOff());
+
+        simulation.startCluster();
+
+        requireStop("stop", true, STOP_TIMEOUT_MS);
+        simulation.waitUntil("all are verified", () -> servers.stream().allMatch(node -> node.getHistory().isVerified()));
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {2_000, 10_000})
     void stopSucceedsAfterAPauseOfAllCoordinators(long pauseMs) {
