@@ -53,6 +53,8 @@ final class DataOperations {
     private static final String FORGOTTEN_CAUSE = "can no longer tell whether an attempt was applied";
     private static final String OVERTAKEN_CAUSE =
             "may have a write of the key that began after this client closed its output; end a script with QUIT instead";
+    private static final String UNVERIFIED_CAUSE =
+            "is on unverified servers, which after a start of all nodes wait for the coordinators";
     private static final String UNPROVED_CAUSE =
             "may have a later write of the key, and the router has no proof that this client is still connected";
     private static final String SLOWED_CAUSE =
@@ -432,7 +434,8 @@ final class DataOperations {
                     operation.ambiguousAttemptCount++;
                 }
                 leaders.onRefusal(operation.shard, peer, result.getLeaderNode());
-                retryOperation(operation, "has no reachable leader", 0, nowMs);
+                retryOperation(
+                        operation, result.getUnverified() ? UNVERIFIED_CAUSE : "has no reachable leader", 0, nowMs);
             }
             case RESULT_CODE_NOT_OWNER -> {
                 int ownerHint = result.hasOwnerShard() ? result.getOwnerShard() : RouteTable.NO_SHARD;

@@ -340,7 +340,8 @@ public final class ServerNode implements Endpoint {
                 shard.onOperation(pending);
             } else {
                 ResultCode code = admitted ? ResultCode.RESULT_CODE_NOT_LEADER : ResultCode.RESULT_CODE_OVERLOADED;
-                server.replies().sendResult(pending, Result.newBuilder().setCode(code));
+                server.replies()
+                        .sendResult(pending, Result.newBuilder().setCode(code).setUnverified(!history.isVerified()));
             }
         }
     }

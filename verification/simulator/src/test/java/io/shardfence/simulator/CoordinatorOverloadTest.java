@@ -72,7 +72,9 @@ class CoordinatorOverloadTest {
         simulation.startCluster();
 
         requireStop("stop", true, STOP_TIMEOUT_MS);
-        simulation.waitUntil("all are verified", () -> servers.stream().allMatch(node -> node.getHistory().isVerified()));
+        simulation.waitUntil(
+                "all are verified",
+                () -> servers.stream().allMatch(node -> node.getHistory().isVerified()));
     }
 
     @ParameterizedTest

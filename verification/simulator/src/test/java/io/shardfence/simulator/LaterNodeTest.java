@@ -367,6 +367,10 @@ class LaterNodeTest {
         startNodes(servers);
         assertThat(cluster.findShardLeader(0)).isPresent();
         assertThat(servers).noneMatch(this::servesReads);
+        DataResult result = simulation.awaitResult(callback -> cluster.startClient()
+                .client()
+                .execute(OperationKind.OPERATION_KIND_GET, KEY, ByteString.EMPTY, 1_800, callback));
+        assertThat(result.reason()).contains("unverified servers");
 
         startNodes(coordinators);
         assertThat(servers).anyMatch(this::servesReads);
