@@ -122,7 +122,7 @@ final class GarbageSampler {
     private double computeShrinkage(List<SampledRow> rows, @Nullable Snapshot snapshot) throws RocksDBException {
         double shrinkage = 0;
         long totalWeight = 0;
-        try (ReadOptions options = new ReadOptions()) {
+        try (ReadOptions options = new ReadOptions().setFillCache(false)) {
             options.setSnapshot(snapshot);
             for (SampledRow row : rows) {
                 int valueBytes = database.rocks.get(options, row.key(), NO_BYTES);
