@@ -27,7 +27,9 @@ The last has no setter either, so the table format is now an option string. The 
 
 These errors name no file, and no file is damaged. They end the process, which discards the bad memory. `MemoryProtectionTest` flips real bits through `/proc/self/mem`, and shows it for a flush and for a read. No test flips a bit while a file or a filter is built.
 
-## Two surprises
+## Surprises
 
 - **`keyMayExist` returns false on any error.** The logic thread's fast path would have turned a detected flip into "not found". A negative answer is now repeated by a cache-only `get`, which throws.
 - **A lookup verifies only the entry at which it ends.** The test first failed at random. A flip that lowers a key makes the lookup skip it unchecked, and the row is missing without an error for as long as the block is cached. A scan checks every entry, and compactions, exports and backups read past the cache unless the block is in it. This stays a limit.
+
+Another came from the rows' new size. `DamagedFileTest`'s unreadable block was suddenly never read: the garbage sampler's seeded lookups now cached that very block first. They no longer fill the cache.

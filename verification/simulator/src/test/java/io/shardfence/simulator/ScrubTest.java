@@ -24,7 +24,6 @@ import io.shardfence.shard.state.ShardRules;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.RuleSet;
 import io.shardfence.simulator.cluster.ShapedShardRules;
-import io.shardfence.simulator.cluster.SimulatedCluster;
 import io.shardfence.simulator.cluster.SimulatedNode;
 import io.shardfence.simulator.fault.WrongRows;
 import io.shardfence.simulator.workload.KeySpace;
@@ -43,13 +42,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One shard, whose replicas differ silently or have damaged table files. */
-class ScrubTest {
+class ScrubTest extends ReplicaScenario {
     private static final int KEY_COUNT = 64;
     private static final int SMALL_PAGE_BYTES = 256;
     private static final int FULL_PAGE_BYTES = ShardRules.DEFAULT.getMaxPageBytes();
 
-    private Simulation simulation;
-    private SimulatedCluster cluster;
     private int scrubCount;
 
     @Test
@@ -565,20 +562,6 @@ class ScrubTest {
 
     private ScrubProgress getProgress() {
         return Objects.requireNonNull(getLeader().findShardState(0)).getScrub();
-    }
-
-    private SimulatedNode getLeader() {
-        return cluster.findShardLeader(0).orElseThrow();
-    }
-
-    private List<SimulatedNode> getFollowers() {
-        return getServers().stream().filter(node -> !node.equals(getLeader())).toList();
-    }
-
-    private List<SimulatedNode> getServers() {
-        return cluster.getMembers().stream()
-                .filter(node -> !node.isCoordinator())
-                .toList();
     }
 
     private enum Divergence {

@@ -29,7 +29,6 @@ import io.shardfence.routing.SnapshotSink.Header;
 import io.shardfence.shard.state.ShardRules;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.RuleSet;
-import io.shardfence.simulator.cluster.SimulatedCluster;
 import io.shardfence.simulator.cluster.SimulatedNode;
 import io.shardfence.simulator.cluster.Violation;
 import io.shardfence.simulator.fault.WrongRows;
@@ -48,13 +47,10 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** A row is flipped, outdated or missing on one replica of shard 0, while it is read, moved, rebuilt or backed up. */
-class WrongRowTest {
+class WrongRowTest extends ReplicaScenario {
     private static final int KEY_COUNT = 64;
     private static final int TABLE_PAGE_BYTES = 256;
     private static final int LOG_PAGE_BYTES = ShardRules.DEFAULT.getMaxPageBytes();
-
-    private Simulation simulation;
-    private SimulatedCluster cluster;
 
     private enum Fault {
         FLIPPED,
@@ -384,19 +380,5 @@ class WrongRowTest {
 
     private ClusterClient getClient() {
         return simulation.getOperator().getClient().client();
-    }
-
-    private SimulatedNode getLeader() {
-        return cluster.findShardLeader(0).orElseThrow();
-    }
-
-    private List<SimulatedNode> getFollowers() {
-        return getServers().stream().filter(node -> !node.equals(getLeader())).toList();
-    }
-
-    private List<SimulatedNode> getServers() {
-        return cluster.getMembers().stream()
-                .filter(node -> !node.isCoordinator())
-                .toList();
     }
 }
