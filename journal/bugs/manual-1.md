@@ -2,6 +2,8 @@
 
 **Fixed in 0.7.0** by [explicit history](../decisions/explicit-history.md): a server serves only once it is verified, and an unknown peer is admitted only if it is verified or introduced. That replaced the suspension and both timeouts of 5 s. The proof below assumed that a shard must serve after a cold start without any coordinator. The four tests that expected a failure now assert the opposite. The rest of this file describes 0.6.2.
 
+With [markers](../decisions/volume-markers.md), `restore --volumes` gives the restored nodes a history id that no later node has, so the rules for unknown peers matter only for volumes without them. The test is `VolumeMarkerTest.laterNodesThatStartFirstServeNothingAndSpoilNoVolume`.
+
 **Found by** a model following the manual's restore procedure. Nodes that joined after the snapshots have none, so they started with their own directories. One such server's heartbeat logged the permanent rollback.
 Two elected a leader and lost 445 of 8,200 acknowledged writes. Three replaced a restored shard. Two such coordinators formed a second group.
 

@@ -53,4 +53,4 @@ Outside it nothing runs. A power cut of all coordinators in the window needs one
 
 ## Checks
 
-`volumes.pml`, `VolumeMarkerTest` (one test for each attack that I knew), `VolumeRestoreTest` (seeded), `VolumeSnapshotTest` (processes), and the black box's `snapshot-window`.
+`volumes.pml`, `VolumeMarkerTest` (one test for each attack that I knew), `VolumeRestoreTest` (seeded), `VolumeSnapshotTest` and `guarantees/volume_restore.py` (processes), and the black box's `snapshot-window`.
