@@ -339,6 +339,20 @@ class VolumeMarkerTest {
     }
 
     @Test
+    void coordinatorThatHasMissedTheWindowTakesNoPeerForAnOldDisk() {
+        cluster.getNetwork().isolateNodes(List.of(coordinators.get(2).getId()));
+        simulation.getScheduler().runFor(3_000);
+        requireOk(Commands.createVolumeStop("snapshots"));
+        Runnable restart = NodeFaults.powerOff(coordinators.subList(0, 2));
+        cluster.getNetwork().unblockAllLinks();
+
+        restart.run();
+
+        assertThat(requireOk(Commands.createStartByStopId("start", "snapshots")).getVolumesConsistent())
+                .isTrue();
+    }
+
+    @Test
     void serversThatMissTheEndOfTheWindowAreNotTakenForOldDisks() {
         requireOk(Commands.createVolumeStop("snapshots"));
         writeValue("in window");

@@ -138,18 +138,18 @@ public final class VolumeCommands {
         Replica led = findLedReplica();
         if (report.getCoordinatorsList().contains(node)) {
             // There may be no leader without this coordinator, so any state decides.
-            sendVerdict(node, report);
+            sendVerdict(node, report, false);
         } else if (led != null) {
             led.confirmRead(confirmed -> {
                 if (confirmed) {
-                    sendVerdict(node, report);
+                    sendVerdict(node, report, true);
                 }
             });
         }
     }
 
     /** Coordinators from after the snapshots are never verified, so they cannot draw a restored node into their history. */
-    private void sendVerdict(int node, MarkerReport report) {
+    private void sendVerdict(int node, MarkerReport report, boolean isStateCurrent) {
         ClusterState state = getState();
         if (state == null || awaitsLoggedRestore()) {
             return;
@@ -157,12 +157,13 @@ public final class VolumeCommands {
         long windowId = report.getMarker().getWindowId();
         boolean isRestored = VolumeRestores.isRestoredFrom(history.getHistory(), report.getMarker());
         if (history.isVerified() || isRestored || windowId == state.volumes.getResumedWindowId()) {
-            // Without a window or a restore, the marker is left over from an `--unmarked` restore that began no
-            // history.
+            boolean hasMissedWindow = !isStateCurrent && windowId > state.volumes.getWindowId();
+            // An `--unmarked` restore that began no history leaves such a marker.
+            boolean isLeftOver = !isRestored && windowId == 0;
             MarkerVerdict.Builder verdict = MarkerVerdict.newBuilder()
                     .setVerdictId(report.getVerdictId())
-                    .setOutdated((isRestored || windowId != 0) && state.volumes.isOutdated(node, windowId))
-                    .setOpen(state.volumes.isOpen() && state.volumes.getWindowId() == windowId);
+                    .setOutdated(!hasMissedWindow && !isLeftOver && state.volumes.isOutdated(node, windowId))
+                    .setOpen(hasMissedWindow || (state.volumes.isOpen() && state.volumes.getWindowId() == windowId));
             MarkerKeeper.sendMessage(env, node, VolumeMessage.newBuilder().setVerdict(verdict));
         }
     }
