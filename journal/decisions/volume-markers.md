@@ -47,6 +47,7 @@ Both commands are ordinary commands of the coordinators' log, so their ids, retr
 - **"The leader waits 5 s for a slow node."** With a hung disk on one node and a new leader every 3 s, no stop or start ever returned: 3 of the simulator's first 120 seeds with windows. The 5 s are now cluster time.
 - **"A window that the log does not know is an old one."** That holds for a leader after a read confirmation. But any coordinator must be able to release the others, and one that had not yet applied the window's entry declared both
   peers outdated, after which they waited for each other: 2 of 500 seeds. The model has one coordinator, and could not show it. Such a state now answers "still open".
+- **"A parked server asks the coordinators that it knows."** Only the leader may answer it, and that may have joined after the server's disk (seed 253). A parked server gets no topology, so it waited for ever. A follower now forwards its report and the verdict.
 
 ## Cost
 

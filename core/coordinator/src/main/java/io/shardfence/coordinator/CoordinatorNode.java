@@ -58,6 +58,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The logic of one coordinator process. It does no I/O of its own, and all of it runs on one thread. */
@@ -161,7 +162,8 @@ public final class CoordinatorNode implements Endpoint {
         raftHost.setGrowthEvidence(possibleVoters);
         verification = new Verification(env, history, raftHost::isKnownMember);
         handover = new LinkHandover(env, liveness, raftHost);
-        markerKeeper = new MarkerKeeper(env, markerStore, history, raftHost, this::getTopology, true);
+        markerKeeper = new MarkerKeeper(
+                env, markerStore, history, raftHost, this::getTopology, this::listKnownCoordinators, true);
         volumeCommands = new VolumeCommands(env, history, markerKeeper, this::getTopology, () -> machine, router);
     }
 
@@ -250,7 +252,7 @@ public final class CoordinatorNode implements Endpoint {
     }
 
     private void dispatchMessage(int peer, Envelope message) {
-        if (message.getVolume().hasReport() && peer > 0) {
+        if (message.getVolume().hasReport() && message.getVolume().getForwardedServer() == 0 && peer > 0) {
             onMarkerReport(peer, message.getVolume().getReport());
         }
         if (volumeCommands.consumeMessage(peer, message)) {
@@ -310,6 +312,13 @@ public final class CoordinatorNode implements Endpoint {
                 leader.onDisconnect(peer);
             }
         }
+    }
+
+    private List<Integer> listKnownCoordinators() {
+        return Stream.of(topology, spec.getTopology())
+                .flatMap(known -> Topologies.listCoordinators(known).stream())
+                .distinct()
+                .toList();
     }
 
     private void onMarkerReport(int peer, MarkerReport report) {

@@ -79,9 +79,16 @@ final class CoordinatorLinks implements Network {
         Envelope message = Envelope.newBuilder()
                 .setServerHeartbeat(heartbeat.addAllLinkedCoordinators(acknowledgementTimesMs.keySet()))
                 .build();
-        directory.getCoordinators().forEach(node -> env.network().send(node, Lane.CONTROL, message));
-        newerCoordinators.forEach(node -> env.network().send(node.getId(), Lane.CONTROL, message));
+        listCoordinators().forEach(node -> env.network().send(node, Lane.CONTROL, message));
         routes.keySet().stream().filter(this::needsRoute).forEach(node -> relayMessage(node, message));
+    }
+
+    /** Returns those of the topology, and the newer ones of the cluster file. */
+    List<Integer> listCoordinators() {
+        return Stream.concat(
+                        directory.getCoordinators().stream(),
+                        newerCoordinators.stream().map(NodeInfo::getId))
+                .toList();
     }
 
     /** Takes only the heartbeats that arrived without a relay. */

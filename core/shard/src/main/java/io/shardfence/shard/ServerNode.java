@@ -125,7 +125,14 @@ public final class ServerNode implements Endpoint {
         stateStore.setCorruptionListener(range -> shards.onCorruption(range, raftHost));
         replicaSizes = new ReplicaSizes(server);
         retainedShards = new RetainedShards(server, raftHost);
-        markerKeeper = new MarkerKeeper(server.env(), markerStore, history, raftHost, this::getTopology, false);
+        markerKeeper = new MarkerKeeper(
+                server.env(),
+                markerStore,
+                history,
+                raftHost,
+                this::getTopology,
+                coordinatorLinks::listCoordinators,
+                false);
     }
 
     /** It must precede {@link #start}. */

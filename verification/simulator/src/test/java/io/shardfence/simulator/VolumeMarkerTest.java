@@ -9,6 +9,7 @@ import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeDisk;
+import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
@@ -350,6 +351,32 @@ class VolumeMarkerTest {
 
         assertThat(requireOk(Commands.createStartByStopId("start", "snapshots")).getVolumesConsistent())
                 .isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void serverThatDiedInTheWindowReturnsAfterCoordinatorsWereReplaced(int replacedCount) {
+        requireOk(Commands.createVolumeStop("snapshots"));
+        SimulatedNode dead = servers.get(0);
+        dead.getProcess().crash();
+        requireOk(Commands.createStartByStopId("start", "snapshots"));
+        ClusterSpec oldFile = cluster.getClusterFile();
+        SimulatedNode added =
+                replaceNodes(coordinators.subList(0, replacedCount)).get(0);
+        coordinators.subList(0, replacedCount).forEach(SimulatedNode::retire);
+        cluster.findCoordinatorLeader()
+                .orElseThrow()
+                .getRaftHost()
+                .transferLeadership(Groups.COORDINATOR, added.getId());
+        simulation.waitUntil(
+                "the added coordinator leads", () -> added.getCoordinator().isLeader());
+        if (replacedCount < coordinators.size()) {
+            cluster.setClusterFile(oldFile);
+        }
+
+        dead.start();
+
+        simulation.waitWhile(simulation::findUnrecoveredPart);
     }
 
     @Test

@@ -12,14 +12,11 @@ import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.Envelope;
-import io.shardfence.protocol.wire.MarkerReport;
-import io.shardfence.protocol.wire.MarkerVerdict;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.protocol.wire.VolumeMarker;
 import io.shardfence.protocol.wire.VolumeMessage;
 import io.shardfence.protocol.wire.VolumeRestore;
-import io.shardfence.raft.Replica;
 import io.shardfence.raft.volume.MarkerKeeper;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What every coordinator does about nodes that have started with a marker, also while it is parked itself or has no leader. It prepares
- * {@code restore --volumes} and {@code recover --resume-history} so that a log can record them, and gives the verdicts on parked nodes.
+ * {@code restore --volumes} and {@code recover --resume-history} so that a log can record them.
  */
 public final class VolumeCommands {
     private static final long TICK_INTERVAL_MS = 100;
@@ -44,6 +41,7 @@ public final class VolumeCommands {
     private final Supplier<Topology> topology;
     private final Supplier<@Nullable LocalReplica> local;
     private final RequestRouter router;
+    private final MarkerVerdicts verdicts;
 
     /** While parked: by node, when a verified process last sent a message. */
     private final Map<Integer, Long> verifiedMessageTimesMs = new TreeMap<>();
@@ -74,6 +72,7 @@ public final class VolumeCommands {
         this.topology = topology;
         this.local = local;
         this.router = router;
+        verdicts = new MarkerVerdicts(env, history, local, this::awaitsLoggedRestore);
     }
 
     public void start() {
@@ -95,8 +94,13 @@ public final class VolumeCommands {
             verifiedMessageTimesMs.put(peer, env.scheduler().getNowMs());
         }
         Command command = message.getAdminRequest().getCommand();
-        if (message.getVolume().hasReport() && peer > 0) {
-            onReport(peer, message.getVolume().getReport());
+        if (message.getVolume().getForwardedServer() != 0 && peer > 0) {
+            verdicts.onForwardedMessage(peer, message.getVolume());
+        } else if (message.getVolume().hasReport() && peer > 0) {
+            if (restorer != null) {
+                restorer.onReport(peer, message.getVolume().getReport());
+            }
+            verdicts.onReport(peer, message.getVolume().getReport());
         } else if (message.hasVolume()) {
             // Until the log has the restore, a leader's notices are about the window of the parent history.
             if (!message.getVolume().hasNotice() || !awaitsLoggedRestore()) {
@@ -125,46 +129,6 @@ public final class VolumeCommands {
                 resumeCoordinators();
             }
             routeUnlessParked(peer, request);
-        }
-    }
-
-    private void onReport(int node, MarkerReport report) {
-        if (restorer != null) {
-            restorer.onReport(node, report);
-        }
-        if (report.getVerdictId() == 0 || node == env.nodeId()) {
-            return;
-        }
-        Replica led = findLedReplica();
-        if (report.getCoordinatorsList().contains(node)) {
-            // There may be no leader without this coordinator, so any state decides.
-            sendVerdict(node, report, false);
-        } else if (led != null) {
-            led.confirmRead(confirmed -> {
-                if (confirmed) {
-                    sendVerdict(node, report, true);
-                }
-            });
-        }
-    }
-
-    /** Coordinators from after the snapshots are never verified, so they cannot draw a restored node into their history. */
-    private void sendVerdict(int node, MarkerReport report, boolean isStateCurrent) {
-        ClusterState state = getState();
-        if (state == null || awaitsLoggedRestore()) {
-            return;
-        }
-        long windowId = report.getMarker().getWindowId();
-        boolean isRestored = VolumeRestores.isRestoredFrom(history.getHistory(), report.getMarker());
-        if (history.isVerified() || isRestored || windowId == state.volumes.getResumedWindowId()) {
-            boolean hasMissedWindow = !isStateCurrent && windowId > state.volumes.getWindowId();
-            // An `--unmarked` restore that began no history leaves such a marker.
-            boolean isLeftOver = !isRestored && windowId == 0;
-            MarkerVerdict.Builder verdict = MarkerVerdict.newBuilder()
-                    .setVerdictId(report.getVerdictId())
-                    .setOutdated(!hasMissedWindow && !isLeftOver && state.volumes.isOutdated(node, windowId))
-                    .setOpen(hasMissedWindow || (state.volumes.isOpen() && state.volumes.getWindowId() == windowId));
-            MarkerKeeper.sendMessage(env, node, VolumeMessage.newBuilder().setVerdict(verdict));
         }
     }
 
@@ -273,9 +237,7 @@ public final class VolumeCommands {
                 history.setVerified(true);
             }
             hasRestoreCommand = false;
-        } else if (accepted != null
-                && findLedReplica() != null
-                && env.scheduler().getNowMs() >= nextSubmissionMs) {
+        } else if (accepted != null && isLeader() && env.scheduler().getNowMs() >= nextSubmissionMs) {
             // The caller may have gone, and nothing else could end the wait.
             nextSubmissionMs = env.scheduler().getNowMs() + RESTORE_SUBMISSION_INTERVAL_MS;
             router.onRequest(
@@ -346,9 +308,9 @@ public final class VolumeCommands {
         return replica == null ? null : replica.getState();
     }
 
-    private @Nullable Replica findLedReplica() {
+    private boolean isLeader() {
         LocalReplica replica = local.get();
-        return replica == null || replica.getLeader() == null ? null : replica.getReplica();
+        return replica != null && replica.getLeader() != null;
     }
 
     private void sendFailure(int peer, AdminRequest request, Outcome outcome) {

@@ -48,6 +48,7 @@ public final class MarkerKeeper {
     private final NodeHistory history;
     private final RaftHost raftHost;
     private final Supplier<Topology> topology;
+    private final Supplier<List<Integer>> coordinators;
     private final boolean isCoordinator;
 
     /** What the file durably holds. */
@@ -66,18 +67,21 @@ public final class MarkerKeeper {
     /** Some replica has yet to recover by the rule that the marker selects, so a restart needs the marker again. */
     private boolean isRecovering;
 
+    /** {@code coordinators} includes those of the cluster file, which may have replaced all that the topology has. */
     public MarkerKeeper(
             Environment env,
             MarkerStore store,
             NodeHistory history,
             RaftHost raftHost,
             Supplier<Topology> topology,
+            Supplier<List<Integer>> coordinators,
             boolean isCoordinator) {
         this.env = env;
         this.store = store;
         this.history = history;
         this.raftHost = raftHost;
         this.topology = topology;
+        this.coordinators = coordinators;
         this.isCoordinator = isCoordinator;
         marker = store.loadMarker();
     }
@@ -149,7 +153,7 @@ public final class MarkerKeeper {
         if ((isAccepted && isCoordinator)
                 || ((isAccepted || isOwnWindow)
                         && status.getVerified()
-                        && listCoordinators().contains(peer))) {
+                        && coordinators.get().contains(peer))) {
             adoptHistory(child);
         }
     }
@@ -313,7 +317,7 @@ public final class MarkerKeeper {
         }
         if (env.scheduler().getNowMs() >= nextReportMs) {
             nextReportMs = env.scheduler().getNowMs() + REPORT_INTERVAL_MS;
-            listCoordinators().forEach(coordinator -> sendReport(coordinator, 0));
+            coordinators.get().forEach(coordinator -> sendReport(coordinator, 0));
         }
     }
 
@@ -357,10 +361,6 @@ public final class MarkerKeeper {
             report.setMarker(marker.toBuilder().clearTopology());
         }
         sendMessage(env, coordinator, VolumeMessage.newBuilder().setReport(report));
-    }
-
-    private List<Integer> listCoordinators() {
-        return Topologies.listCoordinators(topology.get());
     }
 
     public static void sendMessage(Environment env, int node, VolumeMessage.Builder message) {

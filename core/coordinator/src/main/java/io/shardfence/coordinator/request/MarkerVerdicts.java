@@ -1,0 +1,81 @@
+package io.shardfence.coordinator.request;
+
+import io.shardfence.coordinator.state.ClusterState;
+import io.shardfence.protocol.NodeHistory;
+import io.shardfence.protocol.VolumeRestores;
+import io.shardfence.protocol.env.Environment;
+import io.shardfence.protocol.wire.MarkerReport;
+import io.shardfence.protocol.wire.MarkerVerdict;
+import io.shardfence.protocol.wire.VolumeMessage;
+import io.shardfence.raft.volume.MarkerKeeper;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Tells each node that has started with a marker whether its disk is outdated. That verdict lets it start its replicas. */
+record MarkerVerdicts(
+        Environment env,
+        NodeHistory history,
+        Supplier<@Nullable LocalReplica> local,
+        BooleanSupplier awaitsLoggedRestore) {
+
+    void onReport(int node, MarkerReport report) {
+        LocalReplica replica = local.get();
+        if (report.getVerdictId() == 0 || replica == null) {
+            return;
+        }
+        int leader = replica.getReplica().getLeader();
+        if (report.getCoordinatorsList().contains(node)) {
+            // There may be no leader without this coordinator, so any state decides.
+            sendVerdict(node, node, report, false);
+        } else if (leader == env.nodeId()) {
+            sendConfirmedVerdict(node, node, report);
+        } else if (leader != 0) {
+            MarkerKeeper.sendMessage(
+                    env, leader, VolumeMessage.newBuilder().setReport(report).setForwardedServer(node));
+        }
+    }
+
+    void onForwardedMessage(int peer, VolumeMessage message) {
+        if (message.hasReport()) {
+            sendConfirmedVerdict(peer, message.getForwardedServer(), message.getReport());
+        } else {
+            MarkerKeeper.sendMessage(
+                    env, message.getForwardedServer(), message.toBuilder().clearForwardedServer());
+        }
+    }
+
+    private void sendConfirmedVerdict(int peer, int node, MarkerReport report) {
+        LocalReplica replica = local.get();
+        if (replica != null && replica.getLeader() != null) {
+            replica.getReplica().confirmRead(confirmed -> {
+                if (confirmed) {
+                    sendVerdict(peer, node, report, true);
+                }
+            });
+        }
+    }
+
+    /** Coordinators from after the snapshots are never verified, so they cannot draw a restored node into their history. */
+    private void sendVerdict(int peer, int node, MarkerReport report, boolean isStateCurrent) {
+        LocalReplica replica = local.get();
+        ClusterState state = replica == null ? null : replica.getState();
+        if (state == null || awaitsLoggedRestore.getAsBoolean()) {
+            return;
+        }
+        long windowId = report.getMarker().getWindowId();
+        boolean isRestored = VolumeRestores.isRestoredFrom(history.getHistory(), report.getMarker());
+        if (!history.isVerified() && !isRestored && windowId != state.volumes.getResumedWindowId()) {
+            return;
+        }
+        boolean hasMissedWindow = !isStateCurrent && windowId > state.volumes.getWindowId();
+        // An `--unmarked` restore that began no history leaves such a marker.
+        boolean isLeftOver = !isRestored && windowId == 0;
+        MarkerVerdict.Builder verdict = MarkerVerdict.newBuilder()
+                .setVerdictId(report.getVerdictId())
+                .setOutdated(!hasMissedWindow && !isLeftOver && state.volumes.isOutdated(node, windowId))
+                .setOpen(hasMissedWindow || (state.volumes.isOpen() && state.volumes.getWindowId() == windowId));
+        MarkerKeeper.sendMessage(
+                env, peer, VolumeMessage.newBuilder().setVerdict(verdict).setForwardedServer(peer == node ? 0 : node));
+    }
+}
