@@ -78,8 +78,9 @@ final class RunCursor {
         row = rows.next();
         position = getPosition(row);
         if (!RowChecksums.isIntact(row)) {
-            throw new IOException("the row of position " + Positions.formatHex(position) + " in " + fileName
-                    + " does not match its checksum");
+            throw Repository.createDamage(
+                    fileName,
+                    "has a row at position " + Positions.formatHex(position) + " that does not match its checksum");
         }
         return true;
     }
