@@ -14,6 +14,7 @@ import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Map;
+import java.util.function.Function;
 
 /** Serves the real page with fixed replies, for states that a local cluster cannot reach or hold. */
 final class FakePageServer implements AutoCloseable {
@@ -43,6 +44,17 @@ final class FakePageServer implements AutoCloseable {
         replies.forEach((resource, reply) -> server.createContext(
                 "/v1/" + resource, exchange -> sendBody(exchange, "application/json", Json.formatBytes(reply))));
         return "http://127.0.0.1:" + server.getAddress().getPort() + "/";
+    }
+
+    /** From now on answers {@code resource} with the result of {@code handler} for the request's query string. */
+    void replaceReply(String resource, Function<String, Message> handler) {
+        server.removeContext("/v1/" + resource);
+        server.createContext(
+                "/v1/" + resource,
+                exchange -> sendBody(
+                        exchange,
+                        "application/json",
+                        Json.formatBytes(handler.apply(exchange.getRequestURI().getQuery()))));
     }
 
     @Override

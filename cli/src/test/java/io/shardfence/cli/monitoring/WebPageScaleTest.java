@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shardfence.cli.fixture.Browser;
 import io.shardfence.protocol.wire.Forecast;
 import io.shardfence.protocol.wire.JobState;
+import io.shardfence.protocol.wire.JobsReply;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.ScrubStatus;
 import io.shardfence.protocol.wire.ShardStatus;
@@ -13,6 +14,7 @@ import io.shardfence.protocol.wire.StatusReply;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jsoup.nodes.Document;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -160,6 +162,40 @@ class WebPageScaleTest {
                 .setBytesPerSecond(1 << 30)
                 .setFinishTimeUs(NOW_US + TimeUnit.MINUTES.toMicros(remainingMinutes))
                 .build();
+    }
+
+    @Test
+    void listsTheJobsOfANewHistoryFromTheirBeginning() throws Exception {
+        String url = server.serveReplies(status.build(), shards.build());
+        AtomicReference<String> historyId = new AtomicReference<>("first");
+        server.replaceReply(
+                "status",
+                query ->
+                        status.build().toBuilder().setHistoryId(historyId.get()).build());
+        server.replaceReply("jobs", query -> listJobs(historyId.get(), query));
+        browser.openPage(url);
+        browser.waitForElement("td:contains(first-job)");
+
+        historyId.set("second");
+
+        assertThat(browser.waitForElement("td:contains(second-job)").text()).doesNotContain("first-job");
+    }
+
+    /** The first history has three pages, with its job on the last. The second has one page. */
+    private static JobsReply listJobs(String historyId, String query) {
+        int page = query.contains("cursor=2") ? 2 : query.contains("cursor=1") ? 1 : 0;
+        int lastPage = historyId.equals("first") ? 2 : 0;
+        JobsReply.Builder reply = JobsReply.newBuilder();
+        if (page < lastPage) {
+            reply.setNext(Integer.toString(page + 1));
+        } else if (page == lastPage) {
+            reply.addJobsBuilder()
+                    .setId(historyId + "-job")
+                    .setKind("reshard")
+                    .setState(JobState.JOB_STATE_ABORTED)
+                    .setEndTimeUs(NOW_US);
+        }
+        return reply.build();
     }
 
     private Document openPage() throws Exception {
