@@ -1,0 +1,116 @@
+"""Coordinators that lose their disks or get older ones during moves are recovered without the loss of an acknowledged write."""
+
+import shutil
+import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+from regressions.cluster import Cluster
+from regressions.verdicts import check_promise, require_setup, wait_until
+
+KEY_COUNT = 500
+# The first word is the fault of all coordinators, and the second that of the recovery.
+ROUNDS = [
+    ("empty", "none"),
+    ("old", "restarted-coordinators"),
+    ("empty", "dead-server"),
+    ("empty", "restarted-coordinators"),
+    ("old", "restarted-servers"),
+]
+
+
+def run_case(cluster: Cluster) -> None:
+    cluster.start_cluster("--coordinators 3 --servers 4 --shards 4 --chunks 4096")
+    acknowledged = dict.fromkeys((f"key:{index}" for index in range(KEY_COUNT)), 0)
+    finished = threading.Event()
+    with ThreadPoolExecutor() as executor:
+        writer = executor.submit(write_ascending_values, cluster, acknowledged, finished)
+        try:
+            wait_until(lambda: all(acknowledged.values()), "the first writes")
+            for number, (disks, fault) in enumerate(ROUNDS):
+                lose_coordinators(cluster, number, disks)
+                recover_coordinators(cluster, fault)
+                check_rows(cluster, dict(acknowledged))
+        finally:
+            finished.set()
+        writer.result()
+    cluster.require_command("reshard --range 0%..100% --to 0 --wait")
+    check_rows(cluster, acknowledged)
+
+
+def write_ascending_values(cluster: Cluster, acknowledged: dict[str, int], finished: threading.Event) -> None:
+    value = 0
+    while not finished.wait(0.02):
+        value += 1
+        replies = cluster.execute_pipeline([("SET", key, str(value)) for key in acknowledged])
+        acknowledged.update({key: value for key, reply in zip(acknowledged, replies) if reply == "OK"})
+
+
+def lose_coordinators(cluster: Cluster, number: int, disks: str) -> None:
+    """Ends them while the balancer returns the chunks of a reshard. Older disks also lack an acknowledged stop."""
+    names = cluster.list_names("coordinator")
+    data_directory = cluster.directory / "data"
+    copy_directory = cluster.scratch_directory / f"round-{number}"
+    if disks == "old":
+        cluster.end_nodes(signal.SIGKILL, *names)
+        for name in names:
+            shutil.copytree(data_directory / name, copy_directory / name)
+            cluster.start_node(name)
+    cluster.require_command(f"reshard --id job-{number} --range 0%..100% --to {number % 4} --wait --timeout 2m")
+    moves_committed = cluster.send_request("/v1/status")["moves_committed"]
+    cluster.post_command(f"/v1/rules/job-{number}/remove")
+    wait_until(lambda: cluster.send_request("/v1/status")["moves_committed"] > moves_committed, "the balancer's moves")
+    if disks == "old":
+        cluster.post_command("/v1/stop")
+    cluster.end_nodes(signal.SIGKILL, *names)
+    for name in names:
+        shutil.rmtree(data_directory / name)
+        if disks == "old":
+            shutil.copytree(copy_directory / name, data_directory / name)
+        cluster.start_node(name)
+
+
+def recover_coordinators(cluster: Cluster, fault: str) -> None:
+    if fault == "dead-server":
+        cluster.end_nodes(signal.SIGKILL, "server-4")
+    elif fault == "restarted-servers":
+        restart_nodes(cluster, signal.SIGTERM, cluster.list_names("server"))
+    elif fault == "restarted-coordinators":
+        parent_id = read_history_id(cluster, "server-1")
+        with cluster.cli.start_command("recover", "--coordinators", "--timeout", "2m"):
+            wait_until(
+                lambda: all(read_history_id(cluster, name) not in (None, parent_id) for name in cluster.list_names("coordinator")),
+                "the new history",
+            )
+        restart_nodes(cluster, signal.SIGKILL, cluster.list_names("coordinator"))
+    result = cluster.run_command("recover --coordinators --timeout 90s")
+    check_promise(result.exit_code == 0, f"the recovery exited {result.exit_code}: {result.reply} {result.stderr}")
+    require_setup(result.reply and result.reply["held"], f"the recovery placed no hold: {result.reply}")
+    print(f"recovered beside the fault {fault}: {result.reply}")
+    cluster.require_command("start --hold recovery")
+    if fault == "dead-server":
+        cluster.start_node("server-4")
+    cluster.wait_until_healthy()
+
+
+def restart_nodes(cluster: Cluster, signal_number: signal.Signals, names: list[str]) -> None:
+    cluster.end_nodes(signal_number, *names)
+    for name in names:
+        cluster.start_node(name)
+
+
+def read_history_id(cluster: Cluster, name: str) -> object:
+    _, reply = cluster.http.send_request(cluster.get_node(name), "/v1/node", None)
+    return (reply or {}).get("history_id")
+
+
+def check_rows(cluster: Cluster, acknowledged: dict[str, int]) -> None:
+    values: list[object] = []
+
+    def read_rows() -> bool:
+        values[:] = cluster.execute_pipeline([("GET", key) for key in acknowledged], "server-2")
+        return all(value is None or isinstance(value, str) for value in values)
+
+    wait_until(read_rows, "reads without an error")
+    lost_keys = [key for key, value in zip(acknowledged, values) if int(str(value or 0)) < acknowledged[key]]
+    check_promise(not lost_keys, f"acknowledged writes of {lost_keys[:10]} are lost")
