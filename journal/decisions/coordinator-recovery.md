@@ -23,11 +23,13 @@ continues by itself. The command only asks and waits.
 **Found by the simulator.** Servers first followed only a *verified* node of the child history. A sole coordinator that crashed between changing its history and the servers' following then waited for their heartbeats
 to elect itself, and they for its verification (seed 12 of `CoordinatorLossTest`). The guard against clones is now only that a server hears no leader of its own.
 
+The command first answered "nothing to recover" once the witness shards had accepted the coordinators, although a silent shard of the minority knew a lost decision (seed 132). It now waits for every shard.
+
 A server that is dead during an interrupted recovery whose coordinators are lost again misses two histories, and must be emptied (3 of the first 100 seeds). A list of ancestors in every handshake would avoid that. It was not built,
 because such a server is rebuilt from its peers anyway.
 
 **What was not deleted.** I expected most branches on `isRolledBack` to go. They stay, because the state between the detection and the operator's command must still refuse everything. Only those that let a backup run in it are gone.
 
-**Cost.** A directive grows by about 6 bytes once a restore has ended, and by its record during one. Reads and writes pause while the servers change their history.
+**Cost.** A directive grows by about 6 bytes once a restore has ended, and by its record during one. On three servers a recovery took 1.6 s with empty coordinators and 4.8 s in place, and the longest gap between a Redis client's writes was 0.37 s, without an error (one run each, on a busy machine).
 
-**Tests.** `coordinator_recovery.pml` (469 states, three races), `CoordinatorRecoveryTest`, `CoordinatorLossTest` (400 seeds of two losses each passed), and `RecoverCoordinatorsTest` on real processes.
+**Tests.** `coordinator_recovery.pml` (469 states, three races), `CoordinatorRecoveryTest`, `CoordinatorLossTest` (400 seeds of two losses each passed), and on real processes `RecoverCoordinatorsTest` and the case `lost-coordinators`. A cluster in which 0.6.2 had logged a rollback was upgraded and recovered once by hand, and its next backup was incremental.

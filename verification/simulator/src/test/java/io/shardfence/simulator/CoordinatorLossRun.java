@@ -34,8 +34,6 @@ import java.util.SplittableRandom;
  * under further faults. No write may be lost, no move may commit after an acknowledged stop, and no job after its acknowledged abort.
  */
 final class CoordinatorLossRun implements Tracer {
-    private static final int ROUND_COUNT = 2;
-
     private final Random random;
     private final RecoveryScript script;
     private final SimulatedCluster cluster;
@@ -65,11 +63,12 @@ final class CoordinatorLossRun implements Tracer {
         cluster.addTracer(this);
     }
 
-    Set<Event> run() {
+    /** Each round loses and recovers the coordinators once. */
+    Set<Event> run(int roundCount) {
         script.startWrites(random.nextInt(5, 40));
         script.requireOk(
                 Commands.createStart("release", StartCommand.newBuilder().setAll(true)));
-        for (int round = 0; round < ROUND_COUNT; round++) {
+        for (int round = 0; round < roundCount; round++) {
             runRound("round-" + round);
         }
         script.reshardAndCheck("final", 0);
@@ -96,7 +95,7 @@ final class CoordinatorLossRun implements Tracer {
     private void runRound(String name) {
         int shardCount = cluster.getShape().shardCount();
         scheduler.runFor(random.nextInt(500));
-        boolean losesDisks = random.nextBoolean();
+        boolean losesDisks = random.nextInt(3) == 0;
         Map<SimulatedNode, FakeDisk> disks = script.copyCoordinatorDisks();
         script.requireOk(Commands.createReshard(
                 name, "0%..60%", List.of(random.nextInt(shardCount), random.nextInt(shardCount))));
@@ -140,7 +139,7 @@ final class CoordinatorLossRun implements Tracer {
     /** Ends when one shard lacks a commit, or just after a stop or abort that some shards miss. Returns whether that was acknowledged. */
     private boolean runUntilLoss(String job) {
         int shardCount = cluster.getShape().shardCount();
-        if (random.nextBoolean()) {
+        if (random.nextInt(3) == 0) {
             withholdCommits(random.nextInt(shardCount));
             return false;
         }

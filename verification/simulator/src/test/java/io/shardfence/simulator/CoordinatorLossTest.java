@@ -24,7 +24,7 @@ class CoordinatorLossTest {
         List<String> failures = new ArrayList<>();
         for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
             try {
-                events.addAll(new CoordinatorLossRun(seed, RuleSet.PRODUCTION).run());
+                events.addAll(new CoordinatorLossRun(seed, RuleSet.PRODUCTION).run(2));
             } catch (RuntimeException | AssertionError e) {
                 failures.add("seed " + seed + ": " + e + " at "
                         + List.of(e.getStackTrace()).subList(0, 4));
@@ -49,7 +49,7 @@ class CoordinatorLossTest {
         };
 
         assertThat(LongStream.range(1, MAX_RACE_SEED)
-                        .mapToObj(seed -> catchThrowable(() -> new CoordinatorLossRun(seed, unwitnessed).run()))
+                        .mapToObj(seed -> catchThrowable(() -> new CoordinatorLossRun(seed, unwitnessed).run(1)))
                         .filter(failure -> String.valueOf(failure).contains("WitnessedStopHolds"))
                         .findFirst())
                 .isPresent();

@@ -1,6 +1,5 @@
 package io.shardfence.coordinator.recovery;
 
-import com.google.protobuf.ByteString;
 import io.shardfence.coordinator.state.ChunkMap;
 import io.shardfence.protocol.Recoveries;
 import io.shardfence.protocol.Topologies;
@@ -15,7 +14,6 @@ import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.ShardInventory;
 import io.shardfence.protocol.wire.ShardStatus;
 import io.shardfence.protocol.wire.Topology;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -105,11 +103,13 @@ final class MapRebuilder {
 
     private void logNextStep(RecoveredMap recovered) {
         RecoveryStep.Builder step = RecoveryStep.newBuilder().setHistoryId(getHistoryId());
-        int chunkCount = Math.min(PART_CHUNK_COUNT, recovered.owners().length - nextChunk);
+        int chunkCount = Math.min(PART_CHUNK_COUNT, topology.getChunkCount() - nextChunk);
         if (chunkCount > 0) {
-            ByteBuffer owners = ByteBuffer.allocate(chunkCount * Short.BYTES);
-            owners.asShortBuffer().put(recovered.owners(), nextChunk, chunkCount);
-            step.getMapPartBuilder().setFirstChunk(nextChunk).setOwners(ByteString.copyFrom(owners));
+            step.getMapPartBuilder()
+                    .setFirstChunk(nextChunk)
+                    .setOwners(recovered
+                            .owners()
+                            .substring(nextChunk * Short.BYTES, (nextChunk + chunkCount) * Short.BYTES));
             nextChunk += proposeStep.test(step) ? chunkCount : 0;
         } else if (!hasProposedFinish) {
             hasProposedFinish = proposeStep.test(step.setFinish(recovered.finish()));

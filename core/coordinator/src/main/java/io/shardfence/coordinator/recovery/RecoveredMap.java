@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.recovery;
 
+import com.google.protobuf.ByteString;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.Restores;
@@ -15,6 +16,7 @@ import io.shardfence.protocol.wire.RestoreState;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.ShardInventory;
 import io.shardfence.protocol.wire.Topology;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,8 +28,10 @@ import org.roaringbitmap.RoaringBitmap;
 /**
  * The model's FinishRecovery: the owner of every chunk, from the inventories of the fenced shards. A move that one of its shards has
  * applied is completed. Any other is aborted, which is safe because its recipient has served nothing and its donor has every row.
+ *
+ * @param owners two bytes for each chunk, as in a {@code MapPart}
  */
-record RecoveredMap(short[] owners, FinishRecovery finish) {
+record RecoveredMap(ByteString owners, FinishRecovery finish) {
     private static final int MAX_LISTED_RANGE_COUNT = 1_000;
 
     /** {@code inventories} has every shard that is not forming, none with more chunks than {@code topology}. */
@@ -46,12 +50,12 @@ record RecoveredMap(short[] owners, FinishRecovery finish) {
         }
         RoaringBitmap unowned = RoaringBitmap.bitmapOfRange(0, topology.getChunkCount());
         RoaringBitmap disputed = new RoaringBitmap();
-        short[] owners = new short[topology.getChunkCount()];
+        ByteBuffer owners = ByteBuffer.allocate(topology.getChunkCount() * Short.BYTES);
         for (int shard = 0; shard < claims.size(); shard++) {
             short owner = (short) shard;
             disputed.or(RoaringBitmap.andNot(claims.get(shard), unowned));
             unowned.andNot(claims.get(shard));
-            claims.get(shard).forEach((int chunk) -> owners[chunk] = owner);
+            claims.get(shard).forEach((int chunk) -> owners.putShort(chunk * Short.BYTES, owner));
         }
         if (!unowned.isEmpty() || !disputed.isEmpty()) {
             ChunkSpace space = new ChunkSpace(topology.getChunkCount());
@@ -63,7 +67,7 @@ record RecoveredMap(short[] owners, FinishRecovery finish) {
                     + "save each shard's rows with `salvage`, and import them into a new cluster");
         }
         return new Progress.Done<>(new RecoveredMap(
-                owners,
+                ByteString.copyFrom(owners),
                 finish.setMapVersion(finish.getMapVersion() + RecoveredTopology.VERSION_GAP)
                         .build()));
     }

@@ -92,7 +92,8 @@ final class CoordinatorTranslator {
                     RECORD_TIME,
                     REDEEM_TOKEN,
                     UPDATE_TOPOLOGY -> {}
-            case MARK_ROLLBACK -> throw new IllegalArgumentException("the model's log never loses a committed entry");
+            case MARK_ROLLBACK, RECOVERY_STEP ->
+                throw new IllegalArgumentException("the model's log never loses a committed entry");
             case KIND_NOT_SET -> throw new IllegalArgumentException("action has no kind: " + action);
         }
     }
