@@ -51,11 +51,10 @@ public final class TraceValidator implements AutoCloseable {
     public TraceValidator() {
         Toolchain toolchain = Toolchain.findTools();
         workspace = new Workspace();
-        Path directory = workspace.extractSources();
         String codes = KINDS.stream()
                 .map(kind -> "#define " + kind.promelaName + "Code " + KINDS.indexOf(kind) + "\n")
                 .collect(Collectors.joining());
-        Workspace.writeFile(directory.resolve(SOURCE), ARRAY_SIZES + codes + "#include \"trace.pml\"\n");
+        Path directory = workspace.extractSources(SOURCE, ARRAY_SIZES + codes + "#include \"trace.pml\"\n");
         // Spin unrolls the initialization of the arrays, which gcc takes a minute to optimize.
         executable = toolchain.compileVerifier(
                 directory, SOURCE, List.of("-O0", "-DSAFETY", "-DPRINTF", "-DVECTORSZ=1000000"));

@@ -29,8 +29,7 @@ final class Verifier {
         this.searches = searches;
         this.limits = limits;
         Specification specification = searches.get(0).specification;
-        Path directory = workspace.extractSources();
-        Workspace.writeFile(directory.resolve(SOURCE), generateSelection(searches) + specification.getIncludeText());
+        Path directory = workspace.extractSources(SOURCE, generateSelection(searches) + specification.getIncludeText());
         List<String> options = new ArrayList<>(specification.getCompilerOptions());
         options.add("-DMEMLIM=" + limits.memoryMib());
         executable = toolchain.compileVerifier(directory, SOURCE, options);

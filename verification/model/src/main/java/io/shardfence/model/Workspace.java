@@ -3,45 +3,17 @@ package io.shardfence.model;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.commons.io.file.PathUtils;
 
 /** A temporary directory for Promela sources, verifiers and their output. */
 final class Workspace implements AutoCloseable {
-    private static final List<String> SOURCES = List.of(
-            "checks.pml",
-            "coordinator.pml",
-            "explore.pml",
-            "membership.pml",
-            "pause.pml",
-            "watch.pml",
-            "growth.pml",
-            "confirmation.pml",
-            "bootstrap.pml",
-            "rebuild.pml",
-            "replacement.pml",
-            "tables.pml",
-            "network.pml",
-            "properties.pml",
-            "races.pml",
-            "recovery.pml",
-            "cut.pml",
-            "history.pml",
-            "restore.pml",
-            "split.pml",
-            "rollback.pml",
-            "topologies.pml",
-            "verification.pml",
-            "admission.pml",
-            "branches.pml",
-            "volumes.pml",
-            "shard.pml",
-            "state.pml",
-            "upgrade.pml",
-            "trace.pml");
+    private static final Pattern INCLUDE = Pattern.compile("^#include \"(.+)\"", Pattern.MULTILINE);
 
     private final Path root;
 
@@ -61,17 +33,29 @@ final class Workspace implements AutoCloseable {
         }
     }
 
-    /** Returns a new directory that holds a copy of all Promela sources. */
-    Path extractSources() {
+    /** Returns a new directory that holds {@code text} as {@code fileName}, and every Promela source that it includes. */
+    Path extractSources(String fileName, String text) {
         Path directory = createDirectory();
-        for (String name : SOURCES) {
-            try (InputStream source = Workspace.class.getResourceAsStream(name)) {
-                Files.copy(Objects.requireNonNull(source, name), directory.resolve(name));
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
+        writeWithIncludes(directory.resolve(fileName), text);
+        return directory;
+    }
+
+    private static void writeWithIncludes(Path file, String text) {
+        writeFile(file, text);
+        for (Matcher include = INCLUDE.matcher(text); include.find(); ) {
+            String name = include.group(1);
+            if (!Files.exists(file.resolveSibling(name))) {
+                writeWithIncludes(file.resolveSibling(name), readSource(name));
             }
         }
-        return directory;
+    }
+
+    private static String readSource(String name) {
+        try (InputStream source = Workspace.class.getResourceAsStream(name)) {
+            return new String(Objects.requireNonNull(source, name).readAllBytes(), StandardCharsets.UTF_8);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     static void writeFile(Path file, String text) {
