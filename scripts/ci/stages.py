@@ -55,7 +55,7 @@ def list_test_sources(module: str) -> list[Path]:
 
 def list_stage_names() -> list[str]:
     tested_modules = [module for module in list_modules() if list_test_sources(module)]
-    return list(dict.fromkeys([*DEMANDS, *tested_modules, "python", "format", "known-issues"]))
+    return list(dict.fromkeys([*DEMANDS, *tested_modules, "python", "format"]))
 
 
 def select_projects(modules: Sequence[str]) -> list[str]:
@@ -93,8 +93,6 @@ def create_stage(name: str, linted_modules: Sequence[str], archive: str, machine
         case "regressions":
             launcher = "../cli/target/shardfence/bin/shardfence"
             command = create_python_command("regressions", f"--shardfence={launcher}", f"--jobs={job_count}")
-        case "known-issues":
-            command = create_python_command("regressions", "--check-only")
         case "python":
             command = ["scripts/test-python"]
         case _:

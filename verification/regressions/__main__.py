@@ -76,22 +76,22 @@ def run_case(launcher: Path, bug_id: str) -> Verdict:
 
 def main() -> int:
     arguments = parse_arguments()
-    if not arguments.bug_ids and (mismatches := find_mismatches()):
-        print(*mismatches, sep="\n", file=sys.stderr)
-        return 1
+    mismatches = [] if arguments.bug_ids else find_mismatches()
+    for mismatch in mismatches:
+        print(mismatch, file=sys.stderr)
     if arguments.check_only:
-        return 0
+        return int(bool(mismatches))
     bug_ids = arguments.bug_ids or [*list_case_ids(), *list_guarantee_ids()]
     if (error := find_namespace_error()) is not None:
         print(f"{Verdict.NOT_RUN.name}: {', '.join(bug_ids)}: the cases need root, unshare and ip: {error}")
-        return 0
+        return int(bool(mismatches))
     launcher = arguments.shardfence.resolve()
     # The first command builds the product and its class archive, which must not count towards a timeout.
     subprocess.run([launcher, "--version"], check=True)
     with ThreadPoolExecutor(arguments.jobs) as executor:
         counts = Counter(executor.map(partial(run_case, launcher), bug_ids))
     print("Known issues:", ", ".join(f"{counts[verdict]} {verdict.name}" for verdict in Verdict))
-    return int(counts[Verdict.SETUP_FAILED] + counts[Verdict.FAILED] > 0)
+    return int(len(mismatches) + counts[Verdict.SETUP_FAILED] + counts[Verdict.FAILED] > 0)
 
 
 if __name__ == "__main__":
