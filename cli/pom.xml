@@ -91,6 +91,13 @@
             <!-- The nodes of a test live for seconds, and on 2 cores the optimizing compiler would dominate them. -->
             <SHARDFENCE_NODE_OPTS>-XX:TieredStopAtLevel=1</SHARDFENCE_NODE_OPTS>
           </environmentVariables>
+          <properties>
+            <!-- A test that waits for a process for ever must fail, and not end the run. A blocked read ignores interrupts. -->
+            <configurationParameters>
+              junit.jupiter.execution.timeout.testable.method.default = 10 m
+              junit.jupiter.execution.timeout.thread.mode.default = SEPARATE_THREAD
+            </configurationParameters>
+          </properties>
         </configuration>
       </plugin>
       <!-- Lays out the launcher and every jar in target/shardfence. -->

@@ -36,6 +36,22 @@ The machine was shared, at a load of 100 to 220, so the wall times are upper bou
 - One test of 2,700 failed. `SecureClusterTest` had waited only until its nodes listened, so its first request raced with the first
   election. Its setup now waits for a leader.
 
+## The second run
+
+It ran on a commit with faults of its own, at a mean load of 100, and used at most 84 GiB together with the machine's other work. The
+simulator ended after 10.3 minutes, the last finishing test of `cli` after 10.5, and lint, which failed and so ran twice, after 12.0.
+No run on an idle machine was made. It showed four ways in which a failure still hid others:
+
+| Failure | Hid | Now |
+|---|---|---|
+| Two process tests blocked for ever in a read | The whole summary | A test of `cli` times out after 10 minutes, on its own thread. |
+| A finding of Error Prone in `protocol` | Those of all other modules | `scripts/lint` then builds again without fatal findings, and lists all. |
+| A dead link | The demo and the black-box check | `scripts/test-package` goes on. |
+| An outdated list of known issues | Every case of `regressions` | The cases run. |
+
+An ordinary user on 2 cores ran the demo, and the stages of two modules, from a fresh clone with no Maven repository and no `.tools`.
+The whole suite was not run there.
+
 ## Ports and seeds
 
 `UpgradeTest` used the ports of its fixtures, `S3Server` closed ephemeral ports before SeaweedFS bound them, and `SecureClusterTest` and
