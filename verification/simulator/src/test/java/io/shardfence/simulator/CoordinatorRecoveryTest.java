@@ -237,6 +237,31 @@ class CoordinatorRecoveryTest {
         script.checkOwnersAndRows();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recoveryEndsAnOpenSnapshotWindow(boolean losesDisks) {
+        script.requireOk(Commands.createVolumeStop("snapshots"));
+        Map<SimulatedNode, FakeDisk> oldDisks = script.copyCoordinatorDisks();
+        // With their markers they would wait for a restore of volumes.
+        oldDisks.values().forEach(disk -> disk.setMarker(null));
+        script.requireOk(Commands.createStop("lost"));
+        script.restartCoordinators(losesDisks ? script.createEmptyDisks() : oldDisks);
+        SimulatedNode server = cluster.getNode(4);
+        server.getProcess().crash();
+        assertThat(script.listServers()).allMatch(node -> node.getDisk().getMarker() != null);
+
+        requireRecovery();
+        server.start();
+
+        script.getSimulation()
+                .waitUntil(
+                        "every marker is deleted",
+                        () -> cluster.getAllNodes().stream()
+                                .allMatch(node -> node.getDisk().getMarker() == null));
+        script.waitUntilRecovered();
+        script.checkOwnersAndRows();
+    }
+
     @Test
     void currentCoordinatorsAreNotRecovered() {
         long historyId = cluster.getNode(1).getHistory().getId();

@@ -68,6 +68,7 @@ public final class RecoveryActions {
         if (step.hasBegin()) {
             state.membership.setLeadershipId(state.decisions.getLeadershipId(), state.getTopology());
             state.membership.setPlacementDecision(state.decisions.recordDecision());
+            state.volumes.clearMarkers();
         } else if (step.hasFinish()) {
             // The lost entries may have held a stop, so the new history begins under one. It is also the audit record.
             Command stop = Command.newBuilder()

@@ -189,12 +189,17 @@ public final class VolumeActions {
         state.membership.publishTopology(topology);
         context.listener.onSettingsChanged();
         state.holds.updateHolds(hold -> hold.toBuilder().clearVolumeSnapshots().build());
-        closeWindow();
-        windowId = context.timeUs;
-        topology.getNodesList().forEach(node -> oldestWindowIds.put(node.getId(), 0L));
+        clearMarkers();
         excludedNodes.forEach(node -> outcome.addExcludedNodes(Membership.getNodeName(state.getTopology(), node)));
         return outcome.addAllRemainingHolds(HoldLists.limitDetails(state.getHolds()))
                 .build();
+    }
+
+    /** Makes every node delete the marker of any earlier window, of which a new history may know nothing. */
+    void clearMarkers() {
+        closeWindow();
+        windowId = context.timeUs;
+        state.getTopology().getNodesList().forEach(node -> oldestWindowIds.put(node.getId(), 0L));
     }
 
     private boolean openWindow(String stopId, boolean areCoordinatorsSettled) {
