@@ -14,4 +14,6 @@ offered rows at that ratio fit into the space that has become free since. In cas
 | Keep the stalled snapshot | The source's disk fills with overwritten rows, and the log grows for the receiver. |
 | The offer carries the source's size on disk | That size includes old versions, so it could delay a first attempt that fits. The receiver's own record delays nothing until a file has really been refused, and needs no new field. |
 
+The first version took all the space that was free at the refusal as unusable. Seed 2014, with a brief shortage on an empty disk, then kept a coordinator's rebuild waiting for 10 minutes. At most the margin of 2.5 reserves counts now.
+
 **Test.** `FullDiskTest.snapshotThatDoesNotFitIsNotFetchedAgain`, which also checks that the rebuild ends once the disk has grown.

@@ -24,7 +24,8 @@ final class RebuildSpaceCheck {
     /** {@code ratio} is the file bytes for each byte of rows in the file that did not fit. */
     void recordRefusal(long transferId, double ratio) {
         compressionRatio = ratio;
-        unusableFreeBytes = getFreeBytes();
+        // A write can also fail during a brief shortage that the sample of the free space has missed.
+        unusableFreeBytes = Math.min(getFreeBytes(), host.stateStore.getDiskUsage().getMarginBytes());
         if (transferId != refusedTransferId) {
             refusedTransferId = transferId;
             retryTimeMs = host.getNowMs() + retryDelayMs;
