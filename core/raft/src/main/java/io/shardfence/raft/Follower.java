@@ -256,6 +256,9 @@ final class Follower {
                 .setBehind(behind || (group.recovery.isComplete() && !group.recovery.hasAppliedRecoveredLog()))
                 .setOutOfSpace(host.checkOutOfSpace())
                 .setLogFull(behind && group.log.getUnappliedBytes() > host.budget.backlogBytes());
+        if (group.applier.getCompleteIndex() < group.applier.getAppliedIndex()) {
+            progress.setCompleteIndex(group.applier.getCompleteIndex());
+        }
         if (isDiverged()) {
             // Its indexes mean nothing in the leader's log.
             progress.clearAppliedIndex().clearFlushedIndex().setLacksState(true).setBehind(true);

@@ -150,6 +150,21 @@ final class Leader {
         return applied && replicator.isCaughtUp();
     }
 
+    /** As {@link #hasAppliedMembership}, and no earlier entry has left a gap in the state of {@code node}. */
+    boolean hasCompleteState(int node) {
+        long index = group.log.memberships.getLatest().getIndex();
+        Replicator replicator = replicators.get(node);
+        if (replicator == null) {
+            return hasAppliedMembership(node) && group.applier.getCompleteIndex() >= index;
+        }
+        RaftProgress progress = replicator.getProgress();
+        if (progress.hasCompleteIndex() && progress.getCompleteIndex() < index) {
+            replicator.requestProbe();
+            return false;
+        }
+        return hasAppliedMembership(node);
+    }
+
     void announceCommitIndex() {
         replicators.values().forEach(Replicator::requestCommitIndex);
     }

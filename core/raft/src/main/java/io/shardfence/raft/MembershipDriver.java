@@ -95,7 +95,7 @@ final class MembershipDriver {
         surplus.sort(Comparator.comparing(leader::isResponsive));
         for (int voter : surplus) {
             List<Integer> remaining = subtractNodes(voters, List.of(voter));
-            if (voter != host.nodeId && Quorums.hasQuorum(remaining, leader::hasAppliedMembership)) {
+            if (voter != host.nodeId && Quorums.hasQuorum(remaining, leader::hasCompleteState)) {
                 host.hitProbe(RaftProbe.VOTER_REMOVED);
                 proposeMembership(remaining, learners);
                 return true;

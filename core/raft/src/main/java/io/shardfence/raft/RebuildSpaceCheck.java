@@ -25,7 +25,8 @@ final class RebuildSpaceCheck {
     void recordRefusal(long transferId, double ratio) {
         compressionRatio = ratio;
         // A write can also fail during a brief shortage that the sample of the free space has missed.
-        unusableFreeBytes = Math.min(getFreeBytes(), host.stateStore.getDiskUsage().getMarginBytes());
+        unusableFreeBytes =
+                Math.min(getFreeBytes(), host.stateStore.getDiskUsage().getMarginBytes());
         if (transferId != refusedTransferId) {
             refusedTransferId = transferId;
             retryTimeMs = host.getNowMs() + retryDelayMs;

@@ -13,6 +13,7 @@ final class DigestMachine implements StateMachine {
 
     final Replica replica;
     long lastIndex;
+    long completeIndex = Long.MAX_VALUE;
     long digest;
     boolean prepared = true;
 
@@ -100,6 +101,11 @@ final class DigestMachine implements StateMachine {
     @Override
     public long getRowByteCount() {
         return Math.min(lastIndex, ROW_COUNT) * ROW_BYTES;
+    }
+
+    @Override
+    public long getCompleteIndex() {
+        return completeIndex;
     }
 
     @Override

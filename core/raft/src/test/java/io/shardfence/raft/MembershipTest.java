@@ -37,6 +37,24 @@ class MembershipTest {
     private static final int GROUP = TestCluster.GROUP;
 
     @Test
+    void soleVoterStaysWhileItsSuccessorHasAGap() {
+        TestCluster cluster = TestCluster.createFormed(1);
+        cluster.commitCommands(1);
+        cluster.setTargetVoters(GROUP, List.of(1, 2));
+        cluster.waitForTargetVoters();
+        cluster.waitForConvergence(GROUP);
+        cluster.getMachine(2).completeIndex = 1;
+        cluster.commitCommands(1);
+
+        cluster.setTargetVoters(GROUP, List.of(2));
+        cluster.scheduler.runFor(10_000);
+        assertThat(cluster.getReplica(2).getVoters()).containsExactlyInAnyOrder(1, 2);
+
+        cluster.getMachine(2).completeIndex = Long.MAX_VALUE;
+        cluster.waitUntil(() -> cluster.getReplica(2).getVoters().equals(List.of(2)));
+    }
+
+    @Test
     void replacesDeadVoterOneChangeAtATime() {
         TestCluster cluster = TestCluster.createFormed(3);
         cluster.crashNode(3);
