@@ -15,13 +15,18 @@ Figures are of 0.5.0, unless they name another version.
 |---|---|
 | Copies | On one-core servers, one run had moves in flight for 182 s at 9 MiB/s, and failed the check of promise 8. A later build passed at 11 MiB/s. |
 | Copies | A slow or rebuilding replica slows or pauses the moves into its shard. An absent one pauses them for 15 s, and needs a rebuild if a job then goes on without it. |
-| Repair | A server that reaches some of its peers is [not repaired](bugs/partition-1.md), even if one of its replicas reaches none. |
-| Repair | An idle hung disk shows only at its next write. |
 | Repair | A repair that needs chunk moves waits under a hold. An exchange of replicas can run beside a repair. The balancer can pause for 90 s while a server's loss is undecided. |
 | Damage | Damage in a log or a level-0 file costs a rebuild of the whole server. By reading, so does damage in a file that has just become obsolete. |
 | Damage | A node exits on a failed sync, on corruption with fewer than three replicas, and on a second corruption while `damaged/` exists. One shard without an intact peer blocks that server's rebuilds. |
-| Damage | By reading: a damaged server relies on peers' offers that are up to 15 s old. |
-| Damage | A shard with no undamaged replica can be salvaged, but is not repaired in place. A difference soon after a rebuild is only reported. |
+| Damage | A shard with no undamaged replica can be salvaged, but is not repaired in place. |
+| Rows | A row that is missing or outdated on one replica is read and backed up so from that replica, until a scrub or a move compares it. Rows of 0.6.2 and earlier have no checksum until they are overwritten. |
+| Rows | A rebuilt replica counts as a spare before it is compared. A copy's delete records are not confirmed. A disputed range stays blocked while a voter is down. |
+| RESP | A stream of large writes to a contended key can get `UNAVAILABLE` for about two seconds [after a stall or at its start](bugs/marker-2.md). A `SET ... GET` is `UNKNOWN` if a failover loses its reply. |
+| Coordinators | If all are rolled back into the middle of a cutover, and abort it before its shards report, its chunks get two owners or none. `recover --coordinators` then exits 3, and only `salvage` remains. |
+| Coordinators | A shard without a leader blocks `recover --coordinators`. A server that misses two recoveries must be emptied. Empty coordinators lose settings, outcomes, the audit log and known repositories. |
+| Backup | The first backup after an upgrade or a recreation cannot notice a mount that is missing on every machine. |
+| Scale | Topologies are sent whole, reports are not batched by server, each tick of the leader visits all shards, a health round probes all shards in one turn, and a coordinator's TLS handshakes have no limit. |
+| Repair | The planner does not know which links work, so a replica that is cut off from its leader can get a successor that is cut off too. |
 | Recovery | A group of three still [waits](../docs/consensus.md) if a second replica crashes within 2 minutes of a silent death, or if one of three machines that each run a coordinator and a server stays off after all stopped. |
 | Store | A long reader pins other ranges too if its changed rows do not fit twice. Opening a rebuilt replica scans metadata on the event loop. An ingestion waits for a compaction. Some aborts are followed by 300 MiB of compaction. |
 | Splits | Splitting 1.8 million chunks blocks the coordinator for 0.15 to 0.5 s. The mean chunk stays between 48 and 96 MiB. The reads that measure the halves go on under a hold. |
@@ -75,7 +80,7 @@ Since 0.5.0, the fixes have [cost](../docs/benchmarks.md#one-build-against-anoth
 - A rebuild exports rows instead of sending the store's files.
 - A restore passes through the logs. An incremental backup scans all rows. `snapshot` needs a hold for its whole duration. Snapshot files and salvage have no HTTP routes.
 - The upgrade from 0.2.0 reads every row.
-- Users and roles, upgrades without an outage, and the further Redis commands.
+- Users and roles, commit witnesses, `recover --lost-nodes`, and the further Redis commands.
 
 ## Not verified
 
@@ -88,8 +93,5 @@ Since 0.5.0, the fixes have [cost](../docs/benchmarks.md#one-build-against-anoth
 - [The final check](decisions/final-check-0.6.2.md) lists what it left out. An [independent check](decisions/independent-check-0.5.md) with GiB of rows last ran on f197680d, before 0.5.0.
 - The comparison of builds was measured for 0.6.2 only on `archive`. The window for catching up and the floor of a link's window were not timed alone.
 - No run on 1,000 machines, on AArch64, under a real cgroup limit, or under systemd with the new unit.
-- Leads from reading, which nobody ran: a write between an empty cut and its check can hide [console-4](bugs/console-4.md); an emptied restored coordinator filters no [discarded one](bugs/suspend-1.md) until it has a state;
-  the web page keeps its cursor of jobs after a recreation; `export --json` lacks the warning about a silent shard.
-- Seen once each: a coordinator that was rolled back to an unfinished restore, or bootstrapped again during one, refused `restore --abandon`.
-  On a saturated machine, `node replace --wait` of a sole coordinator took over 60 s; its logs were not kept.
+- Formation permits are argued, not model-checked. The model of table files has no change of members.
 - That a revocation ends with a membership change is argued, not model-checked.
