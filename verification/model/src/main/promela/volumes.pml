@@ -85,7 +85,7 @@ inline crash(node) {
 
 /* A quorum answers from its better log. */
 inline Read(node) {
-  printf("STEP Read servers=%d,%d\n", node, NEXT(node));
+  printf("STEP Read server=%d peer=%d\n", node, NEXT(node));
   visible = writes[node] | writes[NEXT(node)];
   check(EarlierWriteSurvives, (acknowledged[PARENT] & EARLY & ~visible) == 0);
   check(HistoryKeepsItsWrites, (acknowledged[history[node]] & ~visible) == 0);
@@ -100,7 +100,7 @@ inline Read(node) {
 #define nextWrite (window == BEFORE -> EARLY : (window == CLOSED -> LATE : DURING))
 
 inline Write(node) {
-  printf("STEP Write servers=%d,%d write=%d\n", node, NEXT(node), nextWrite);
+  printf("STEP Write server=%d peer=%d write=%d\n", node, NEXT(node), nextWrite);
   acknowledged[history[node]] = acknowledged[history[node]] | nextWrite;
   writes[node] = writes[node] | writes[NEXT(node)] | nextWrite;
   writes[NEXT(node)] = writes[node]
