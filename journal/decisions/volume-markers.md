@@ -48,6 +48,8 @@ Both commands are ordinary commands of the coordinators' log, so their ids, retr
 - **"A window that the log does not know is an old one."** That holds for a leader after a read confirmation. But any coordinator must be able to release the others, and one that had not yet applied the window's entry declared both
   peers outdated, after which they waited for each other: 2 of 500 seeds. The model has one coordinator, and could not show it. Such a state now answers "still open".
 - **"A parked server asks the coordinators that it knows."** Only the leader may answer it, and that may have joined after the server's disk (seed 253). A parked server gets no topology, so it waited for ever. A follower now forwards its report and the verdict.
+- **"An outdated disk is as good as an empty one."** It also has a log, which can have diverged, and then its recovery never completes without a leader. Beside a restarted peer that needed its answer, the group waited for ever
+  (1 of 150 restores). It now answers as soon as it has sufficient answers itself.
 
 ## Cost
 

@@ -336,10 +336,14 @@ final class Recovery {
         }
         // An empty or outdated disk knows nothing, until its own recovery has found the log that it stands in for.
         boolean knowsOwnLog = group.state.initialized && diskTrust != DiskTrust.OUTDATED;
-        if ((!knowsOwnLog && !hasEnoughAnswers()) || lacksSource() || !unansweredPeers.add(peer)) {
+        if ((!knowsOwnLog && !hasEnoughAnswers() && !isOutdatedAndAnswered())
+                || lacksSource()
+                || !unansweredPeers.add(peer)) {
             return;
         }
-        RaftRecoveryReply.Builder reply = (knowsOwnLog ? describeOwnLog() : findBest(List.of(floor)))
+        RaftRecoveryReply.Builder reply = (knowsOwnLog
+                        ? describeOwnLog()
+                        : findBest(hasEnoughAnswers() ? List.of(floor) : answers.values()))
                 .toBuilder()
                         .setCommitted(getKnownCommit())
                         .setRequestId(request.getRequestId())
@@ -352,6 +356,16 @@ final class Recovery {
             unansweredPeers.remove(peer);
             group.send(peer, Lane.CONTROL, group.createMessageWithIncarnations().setRecoveryReply(reply));
         });
+    }
+
+    /** An outdated log that has diverged completes no recovery before a leader rebuilds it, and the election may need its answer. */
+    private boolean isOutdatedAndAnswered() {
+        return diskTrust == DiskTrust.OUTDATED
+                && !answers.isEmpty()
+                && host.options
+                        .recoveryRules()
+                        .hasEnoughAnswers(
+                                host.nodeId, findBest(answers.values()).getMembershipsList(), answers.keySet());
     }
 
     void onReply(int peer, RaftRecoveryReply reply) {

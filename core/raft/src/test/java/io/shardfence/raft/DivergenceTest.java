@@ -367,6 +367,21 @@ class DivergenceTest {
     }
 
     @Test
+    void divergedOutdatedDiskAnswersOnceAllPeersHaveAnsweredIt() {
+        restoreTwoOfThree(0);
+        cluster.commitCommands(1);
+        cluster.crashNode(2);
+        startNodes(3);
+        cluster.getNode(3).host.setDiskTrust(group -> DiskTrust.OUTDATED);
+        cluster.scheduler.runFor(5_000);
+
+        cluster.restartNode(2);
+
+        cluster.commitCommands(1);
+        cluster.waitForEqualStates();
+    }
+
+    @Test
     void restoredVolumeFromARebuildIsNoPartOfAMajority() {
         restoreVolumeFromARebuild();
 
