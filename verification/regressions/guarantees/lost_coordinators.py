@@ -1,4 +1,4 @@
-"""Coordinators that lose their disks or get older ones during moves are recovered without the loss of an acknowledged write."""
+"""Coordinators that get empty or older disks during moves are recovered, and no acknowledged write is lost."""
 
 import shutil
 import signal
@@ -77,12 +77,13 @@ def recover_coordinators(cluster: Cluster, fault: str) -> None:
         restart_nodes(cluster, signal.SIGTERM, cluster.list_names("server"))
     elif fault == "restarted-coordinators":
         parent_id = read_history_id(cluster, "server-1")
+        names = cluster.list_names("coordinator")
         with cluster.cli.start_command("recover", "--coordinators", "--timeout", "2m"):
             wait_until(
-                lambda: all(read_history_id(cluster, name) not in (None, parent_id) for name in cluster.list_names("coordinator")),
+                lambda: all(read_history_id(cluster, name) not in (None, parent_id) for name in names),
                 "the new history",
             )
-        restart_nodes(cluster, signal.SIGKILL, cluster.list_names("coordinator"))
+        restart_nodes(cluster, signal.SIGKILL, names)
     result = cluster.run_command("recover --coordinators --timeout 90s")
     check_promise(result.exit_code == 0, f"the recovery exited {result.exit_code}: {result.reply} {result.stderr}")
     require_setup(result.reply and result.reply["held"], f"the recovery placed no hold: {result.reply}")
