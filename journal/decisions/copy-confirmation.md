@@ -40,7 +40,7 @@ The first plan restarted the copy under a new id. That discards only confirmed r
 The source checks every row's checksum, in its export and before the receiver discards anything. A missing row is harder: a snapshot takes hours, and no third replica holds the state of its index for that long.
 So the scrub never lets a source and its copy outvote the third (`copy-outvotes-original`), and a rebuilt replica now asks for a pass at once, instead of within two weeks. That costs three more reads of the shard, under the pacer.
 
-It is a race, not a proof: a second replica move that removes the last good replica before the pass gets there loses the row. Comparing the learner before its promotion would close that, and is not built.
+That alone was a race: a second replica move could remove the last good replica before the pass got there. So a learner that replaces a working voter is now [compared before its promotion](learner-comparison.md).
 The model also shows that a missing row, a rebuild from that replica, and a flipped row on the third leave no right copy. That takes two faulty machines.
 
 ## Cost

@@ -61,4 +61,5 @@ A stored row grows by 16 bytes in a cluster that had never backed up to a reposi
 ## Not built
 
 - Old rows get no checksum until they are overwritten or restored. The scrub could rewrite each range that it has found equal, at the price of writing all data once more.
+  It would gain little: moves, backups and new replicas compare such rows, so only a read is unprotected. And all replicas would have to rewrite the same rows at the same log index, which makes a shard's writes wait for a read of the range.
 - A row that is damaged on every replica stops them all, as a damaged block does. It takes a flip in the leader between its check and the serialization of the entry.

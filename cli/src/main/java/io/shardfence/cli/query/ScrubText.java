@@ -28,7 +28,8 @@ public final class ScrubText {
             text.append("; replicas that differed and were rebuilt: " + scrub.getOutvotedReplicaCount());
         }
         if (scrub.getCopyMismatchCount() > 0) {
-            text.append("; batches of moves that a second replica did not confirm: " + scrub.getCopyMismatchCount());
+            text.append("; batches of moves and backups that a second replica did not confirm: "
+                    + scrub.getCopyMismatchCount());
         }
         scrub.getProblemsList().forEach(problem -> text.append("\n  " + Text.escapeUnprintable(problem)));
         if (scrub.getSavedFileCount() > 0) {

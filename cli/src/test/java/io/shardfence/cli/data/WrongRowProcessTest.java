@@ -8,6 +8,7 @@ import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.cli.fixture.CliResult;
 import io.shardfence.cli.fixture.TestCluster;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -43,12 +44,35 @@ class WrongRowProcessTest {
         StoredRows.flipValueBit(cluster, getReplicas().get(1), 1, "key1777");
         waitUntilHealthy();
         flipRowOnLeader(leader);
-        String repository = cluster.getDirectory().resolve("repository").toString();
-        Path file = cluster.getDirectory().resolve("rows.jsonl");
-        cluster.runJson(0, "backup", "--repository", repository);
-        cluster.runJson(0, "export", "--repository", repository, "--output", file.toString());
 
-        assertThat(TestRows.readRowFile(file)).isEqualTo(rows);
+        assertThat(backUpAndExportRows()).isEqualTo(rows);
+    }
+
+    @Test
+    void backupHasTheRowThatItsFirstUploaderLacks() throws IOException {
+        String leader = getReplicas().get(0);
+        StoredRows.deleteRow(cluster, leader, 1, "key1777");
+        waitUntilLeading(leader);
+
+        assertThat(backUpAndExportRows()).isEqualTo(rows);
+
+        TestCluster.waitUntil(
+                "the uploader is outvoted",
+                () -> cluster.getAdmin().getStatus().getScrub().getOutvotedReplicaCount() == 1);
+    }
+
+    @Test
+    void incrementalBackupHasTheDeleteOfARowThatItsFirstUploaderLacked() throws IOException {
+        backUpAndExportRows();
+        String leader = getReplicas().get(0);
+        StoredRows.deleteRow(cluster, leader, 1, "key1777");
+        waitUntilLeading(leader);
+        // The leader records no delete, and from then on has the same rows as its followers.
+        try (ShardfenceClient client = TestRows.connectClient(cluster)) {
+            client.delete("key1777".getBytes(ISO_8859_1)).join();
+        }
+
+        assertThat(backUpAndExportRows()).hasSize(ROW_COUNT - 1).doesNotContainKey("key1777");
     }
 
     @Test
@@ -95,6 +119,15 @@ class WrongRowProcessTest {
                 "the replicas are equal",
                 () -> cluster.getAdmin().getStatus().getScrub().getConflictingShardCount() == 0);
         assertThat(TestRows.readRows(cluster)).isEqualTo(rows);
+    }
+
+    private Map<String, String> backUpAndExportRows() throws IOException {
+        String repository = cluster.getDirectory().resolve("repository").toString();
+        Path file = cluster.getDirectory().resolve("rows.jsonl");
+        Files.deleteIfExists(file);
+        cluster.runJson(0, "backup", "--repository", repository);
+        cluster.runJson(0, "export", "--repository", repository, "--output", file.toString());
+        return TestRows.readRowFile(file);
     }
 
     private void flipRowOnLeader(String leader) throws IOException {

@@ -67,6 +67,10 @@ final class Applier {
         return machine == null ? 0 : machine.getRowByteCount();
     }
 
+    boolean allowsPromotion(int learner, List<Integer> leavingVoters) {
+        return machine != null && machine.allowsPromotion(learner, leavingVoters);
+    }
+
     long getCompleteIndex() {
         return machine == null ? Long.MAX_VALUE : machine.getCompleteIndex();
     }

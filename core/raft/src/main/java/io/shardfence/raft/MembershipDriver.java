@@ -70,16 +70,17 @@ final class MembershipDriver {
             return;
         }
         if (!group.getTarget().paused()) {
-            promoteLearner(voters, learners);
+            promoteLearner(voters, learners, subtractNodes(voters, targets));
         } else if (!hasSurplusVoter) {
             repeatMembership();
         }
     }
 
-    private void promoteLearner(List<Integer> voters, List<Integer> learners) {
+    private void promoteLearner(List<Integer> voters, List<Integer> learners, List<Integer> leavingVoters) {
         learners.stream()
                 .filter(learner -> host.soleVoter.allowsPromotion(voters, learner))
                 .filter(leader::hasAppliedMembership)
+                .filter(learner -> group.applier.allowsPromotion(learner, leavingVoters))
                 .findFirst()
                 .ifPresent(learner -> {
                     host.hitProbe(RaftProbe.LEARNER_PROMOTED);

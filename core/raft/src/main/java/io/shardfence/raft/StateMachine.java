@@ -3,6 +3,7 @@ package io.shardfence.raft;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.env.RowCheck;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +65,11 @@ public interface StateMachine {
 
     /** A check from {@link #createRowCheck} has rejected a row, which was not sent. */
     default void onDamagedRow() {}
+
+    /** Asked at each tick of the leader while {@code learner} is caught up. One of {@code leavingVoters} is removed after its promotion. */
+    default boolean allowsPromotion(int learner, List<Integer> leavingVoters) {
+        return true;
+    }
 
     /** Restores state machines. */
     interface Factory {

@@ -1,10 +1,15 @@
 package io.shardfence.shard;
 
 import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.BackupQuery;
 import io.shardfence.protocol.wire.BackupReply;
 import io.shardfence.protocol.wire.CutAction;
+import io.shardfence.protocol.wire.CutPageRequest;
+import io.shardfence.protocol.wire.Dispute;
+import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.ResultCode;
+import io.shardfence.protocol.wire.ScrubMessage;
 import io.shardfence.protocol.wire.ShardCut;
 import io.shardfence.protocol.wire.ShardEntry;
 import io.shardfence.protocol.wire.ShardQueryReply;
@@ -13,8 +18,10 @@ import io.shardfence.raft.Replica;
 import io.shardfence.shard.state.ShardState;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +43,8 @@ final class BackupCuts {
     private final Proposals proposals;
     private final OperationHandler operations;
     private final OpenSnapshots snapshots;
+    private final IntSupplier ownOrigin;
+    private final Consumer<Dispute> mismatchListener;
     /** Least recently used first. */
     private final Object2ObjectLinkedOpenHashMap<String, Backup> backups = new Object2ObjectLinkedOpenHashMap<>();
 
@@ -72,7 +81,11 @@ final class BackupCuts {
             Replica replica,
             Proposals proposals,
             OperationHandler operations,
-            OpenSnapshots snapshots) {
+            OpenSnapshots snapshots,
+            IntSupplier ownOrigin,
+            Consumer<Dispute> mismatchListener) {
+        this.ownOrigin = ownOrigin;
+        this.mismatchListener = mismatchListener;
         this.server = server;
         this.state = state;
         this.replica = replica;
@@ -122,8 +135,45 @@ final class BackupCuts {
         Backup backup = backups.get(entry.getBackupId());
         if (backup != null && entry.getAttempt() > backup.getPinnedAttempt()) {
             backup.replaceCut(new PinnedCut(
-                    server, state, snapshots, entry, index, leadershipId, () -> retainBackup(entry.getBackupId())));
+                    server,
+                    state,
+                    snapshots,
+                    entry,
+                    index,
+                    leadershipId,
+                    new CutConfirmer(server, state.getShard(), replica, ownOrigin, mismatchListener),
+                    () -> retainBackup(entry.getBackupId())));
         }
+    }
+
+    /** A replica that has yet to apply the cut answers a later repetition of the request. */
+    void onPageRequest(int peer, ScrubMessage message) {
+        CutPageRequest request = message.getCutPage();
+        ScrubMessage.Builder answer = ScrubMessage.newBuilder()
+                .setShard(state.getShard())
+                .setIndex(message.getIndex())
+                .setAnswersCutPage(true)
+                .setOriginNode(ownOrigin.getAsInt());
+        Consumer<ScrubMessage.Builder> respond =
+                reply -> server.send(peer, Lane.DATA, Envelope.newBuilder().setScrub(reply));
+        boolean isKnown = backups.containsKey(request.getBackupId());
+        PinnedCut cut = isKnown ? retainBackup(request.getBackupId()).findCut(request.getCutIndex()) : null;
+        if (cut != null) {
+            cut.readDigest(message.getIndex(), request, digest -> respond.accept(answer.setDigest(digest)));
+        } else if (!isKnown || replica.getAppliedIndex() >= request.getCutIndex()) {
+            respond.accept(answer.setAbandoned(true));
+        } else {
+            replica.expediteApply(request.getCutIndex());
+        }
+    }
+
+    void onPageAnswer(int peer, ScrubMessage answer) {
+        // An answer can complete a page, whose reader renews its backup and so reorders the map.
+        backups.values().stream()
+                .map(backup -> backup.pinned)
+                .filter(Objects::nonNull)
+                .toList()
+                .forEach(cut -> cut.onPageAnswer(peer, answer));
     }
 
     void recordWrite(long index) {

@@ -1,7 +1,6 @@
 package io.shardfence.shard;
 
 import io.shardfence.protocol.wire.RowCursor;
-import io.shardfence.shard.state.PinnedRows;
 import io.shardfence.shard.state.RowPage;
 import io.shardfence.shard.state.RowSnapshot;
 import io.shardfence.shard.state.ShardState;
@@ -19,10 +18,8 @@ final class PagedSnapshot {
     /** How many pages may be read only to find where a requested one starts. */
     private static final int MAX_SKIPPED_PAGE_COUNT = 16;
 
-    private final RowSnapshot rows;
-    private final boolean ownsRows;
-
-    private final int maxPageBytes;
+    private final PageReader reader;
+    private final Runnable onClose;
     private final Long2ObjectLinkedOpenHashMap<RowCursor> cursorsByPage = new Long2ObjectLinkedOpenHashMap<>();
     /** The first is being read. {@link ReadScheduler} limits their number. */
     private final ArrayDeque<Request> requests = new ArrayDeque<>();
@@ -31,24 +28,26 @@ final class PagedSnapshot {
 
     private record Request(long pageIndex, Consumer<@Nullable RowPage> onPage) {}
 
-    /** Reads {@code pinned}, which its owner closes after this snapshot. */
-    PagedSnapshot(PinnedRows pinned, int maxPageBytes) {
-        this(pinned.getRows(), false, maxPageBytes);
+    interface PageReader {
+        /** The page is null if it may not be served. The callback never runs within the call. */
+        void readPage(RowCursor from, Consumer<@Nullable RowPage> onPage);
     }
 
     PagedSnapshot(ShardState state, int maxPageBytes) {
-        this(state.openSnapshot(state.getOwnership().getOwnedExtents(0, Integer.MAX_VALUE)), true, maxPageBytes);
+        this(state.openSnapshot(state.getOwnership().getOwnedExtents(0, Integer.MAX_VALUE)), maxPageBytes);
     }
 
-    private PagedSnapshot(RowSnapshot rows, boolean ownsRows, int maxPageBytes) {
-        this.rows = rows;
-        this.ownsRows = ownsRows;
+    private PagedSnapshot(RowSnapshot rows, int maxPageBytes) {
+        this((from, onPage) -> rows.readDecodedPage(from, maxPageBytes, onPage::accept), rows::close);
+    }
 
-        this.maxPageBytes = maxPageBytes;
+    PagedSnapshot(PageReader reader, Runnable onClose) {
+        this.reader = reader;
+        this.onClose = onClose;
         cursorsByPage.put(0, RowCursor.getDefaultInstance());
     }
 
-    /** The page is null if it is too far ahead of those read so far or too far behind them, or if the snapshot closes. */
+    /** The page is null if it is too far ahead of those read so far or too far behind them, if it is refused, or if the snapshot closes. */
     void readPage(long pageIndex, Consumer<@Nullable RowPage> onPage) {
         requests.add(new Request(pageIndex, onPage));
         if (requests.size() == 1) {
@@ -57,9 +56,11 @@ final class PagedSnapshot {
     }
 
     void close() {
-        if (ownsRows) {
-            rows.close();
-        }
+        onClose.run();
+        refuseRequests();
+    }
+
+    private void refuseRequests() {
         while (!requests.isEmpty()) {
             requests.remove().onPage().accept(null);
         }
@@ -74,14 +75,18 @@ final class PagedSnapshot {
                     pageIndex - knownIndex <= MAX_SKIPPED_PAGE_COUNT ? Math.min(pageIndex, knownIndex) : pageIndex;
             RowCursor from = cursorsByPage.get(readIndex);
             if (pageIndex <= lastPageIndex && from != null) {
-                rows.readDecodedPage(from, maxPageBytes, page -> onPageRead(readIndex, page));
+                reader.readPage(from, page -> onPageRead(readIndex, page));
                 return;
             }
             requests.remove().onPage().accept(pageIndex > lastPageIndex ? new RowPage(List.of(), null) : null);
         }
     }
 
-    private void onPageRead(long pageIndex, RowPage page) {
+    private void onPageRead(long pageIndex, @Nullable RowPage page) {
+        if (page == null) {
+            refuseRequests();
+            return;
+        }
         RowCursor next = page.next();
         if (next == null) {
             lastPageIndex = pageIndex;

@@ -4,27 +4,38 @@ import io.shardfence.protocol.env.BackupWorkers;
 import io.shardfence.protocol.env.BackupWorkers.CutPage;
 import io.shardfence.protocol.env.BackupWorkers.CutSource;
 import io.shardfence.protocol.env.Scheduler;
+import io.shardfence.protocol.wire.CutPageRequest;
 import io.shardfence.protocol.wire.RowCursor;
+import io.shardfence.protocol.wire.ScrubDigest;
+import io.shardfence.protocol.wire.ScrubMessage;
 import io.shardfence.protocol.wire.ShardCut;
 import io.shardfence.protocol.wire.TakeCut;
 import io.shardfence.protocol.wire.UploadCut;
 import io.shardfence.protocol.wire.WorkProgress;
 import io.shardfence.shard.state.PinnedRows;
+import io.shardfence.shard.state.RowPage;
 import io.shardfence.shard.state.ShardState;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One replica's rows at a backup's cut, and their upload under the pacer. */
 final class PinnedCut {
     private static final int PAGES_PER_READ = 8;
+    private static final int MAX_DIGEST_READ_COUNT = 8;
 
     private final ServerContext server;
     private final OpenSnapshots snapshots;
     private final TakeCut entry;
     private final PinnedRows rows;
     private final ShardCut cut;
+    private final CutConfirmer confirmer;
     private final Runnable onRead;
+    /** The requests of other replicas for which a page is being read. They repeat a request until it is answered. */
+    private final Set<Long> digestRequestIds = new TreeSet<>();
+
     private Scheduler.@Nullable Cancellable upload;
     private WorkProgress progress = WorkProgress.getDefaultInstance();
     private long snapshotId;
@@ -38,7 +49,9 @@ final class PinnedCut {
             TakeCut entry,
             long index,
             long leadershipId,
+            CutConfirmer confirmer,
             Runnable onRead) {
+        this.confirmer = confirmer;
         this.server = server;
         this.snapshots = snapshots;
         this.entry = entry;
@@ -65,8 +78,7 @@ final class PinnedCut {
     /** Returns the id of a snapshot of the cut. A repeated request gets the same one while that is open. */
     long openSnapshot() {
         if (snapshots.renewSnapshot(snapshotId) == null) {
-            snapshotId =
-                    snapshots.addSnapshot(new PagedSnapshot(rows, server.rules().getMaxPageBytes()));
+            snapshotId = snapshots.addSnapshot(new PagedSnapshot(this::readSnapshotPage, () -> {}));
         }
         return snapshotId;
     }
@@ -87,13 +99,61 @@ final class PinnedCut {
         return reported;
     }
 
+    /** Reads a page for the replica that backs it up. A repeated or excess request is ignored. */
+    void readDigest(long requestId, CutPageRequest request, Consumer<ScrubDigest> onDigest) {
+        if (digestRequestIds.size() < MAX_DIGEST_READ_COUNT && digestRequestIds.add(requestId)) {
+            rows.readPage(request, 0, (page, digest) -> {
+                digestRequestIds.remove(requestId);
+                onDigest.accept(digest);
+            });
+        }
+    }
+
+    void onPageAnswer(int peer, ScrubMessage answer) {
+        confirmer.onAnswer(peer, answer);
+    }
+
     void close() {
         closed = true;
+        confirmer.close();
         if (upload != null) {
             upload.cancel();
         }
         snapshots.close(snapshotId);
         rows.close();
+    }
+
+    private void readSnapshotPage(RowCursor from, Consumer<@Nullable RowPage> onPage) {
+        readConfirmedPage(
+                createPageRequest(from, 1).build(),
+                0,
+                page -> onPage.accept(new RowPage(page.rows().get(), page.next())),
+                () -> onPage.accept(null));
+    }
+
+    /** No page is passed on before its confirmation, so another replica may continue from any progress of an upload. */
+    private void readConfirmedPage(
+            CutPageRequest request, int minVersion, Consumer<CutPage> onPage, Runnable onMismatch) {
+        CutConfirmer.Confirmation confirmation = confirmer.beginConfirmation(request);
+        rows.readPage(
+                request,
+                minVersion,
+                (page, digest) -> confirmation.awaitVerdict(digest, accepted -> {
+                    if (accepted) {
+                        onPage.accept(page);
+                    } else {
+                        onMismatch.run();
+                    }
+                }));
+    }
+
+    private void failUpload() {
+        if (upload != null) {
+            upload.cancel();
+            progress = WorkProgress.newBuilder()
+                    .setFailure("its rows differ from those of another replica; see `shardfence scrub status`")
+                    .build();
+        }
     }
 
     private CutSource createSource(int baseRowVersion) {
@@ -111,11 +171,15 @@ final class PinnedCut {
             return;
         }
         onRead.run();
-        int maxBytes = PAGES_PER_READ * server.rules().getMaxPageBytes();
-        if (deleteVersion == 0) {
-            rows.readRows(minVersion, from, maxBytes, onPage);
-        } else {
-            rows.readDeletedKeys(deleteVersion, from, maxBytes, onPage);
-        }
+        CutPageRequest.Builder request = createPageRequest(from, PAGES_PER_READ).setDeleteVersion(deleteVersion);
+        readConfirmedPage(request.build(), minVersion, onPage, this::failUpload);
+    }
+
+    private CutPageRequest.Builder createPageRequest(RowCursor from, int pageCount) {
+        return CutPageRequest.newBuilder()
+                .setBackupId(entry.getBackupId())
+                .setCutIndex(cut.getIndex())
+                .setFrom(from)
+                .setMaxBytes(pageCount * server.rules().getMaxPageBytes());
     }
 }

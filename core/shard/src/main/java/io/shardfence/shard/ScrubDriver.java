@@ -42,6 +42,7 @@ final class ScrubDriver {
     private final Replica replica;
     private final Proposals proposals;
     private final ScrubReader reader;
+    private final LearnerComparison learners;
     private final long scheduleStartMs;
     /** The differences that copies have found, and that are not in the log yet. */
     private final Set<Dispute> copyMismatches = new LinkedHashSet<>();
@@ -55,12 +56,13 @@ final class ScrubDriver {
     private long nextActionMs = Long.MIN_VALUE;
     private int pageCount;
 
-    /** {@code dispute} is null in a step of a pass. */
+    /** {@code dispute} is null in a step of a pass. {@code nodes} are the members that must answer. */
     private record Step(
             long index,
             RowCursor from,
             @Nullable Dispute dispute,
             List<Integer> voters,
+            List<Integer> nodes,
             Map<Integer, ScrubMessage> answers) {}
 
     ScrubDriver(ServerContext server, ShardState state, Replica replica, Proposals proposals, ScrubReader reader) {
@@ -69,12 +71,14 @@ final class ScrubDriver {
         this.replica = replica;
         this.proposals = proposals;
         this.reader = reader;
+        learners = new LearnerComparison(state, replica, server::getNowMs);
         scheduleStartMs = server.getNowMs() + server.rules().getScrubPeriodMs() / START_DELAYS_PER_PERIOD;
         pageCount = server.rules().getScrubPageCount();
     }
 
     /** Runs only on the leader. */
     void onTick(long nowMs) {
+        learners.onTick();
         if (!proposing && !copyMismatches.isEmpty()) {
             proposeCopyMismatches();
         }
@@ -82,14 +86,14 @@ final class ScrubDriver {
             return;
         }
         nextActionMs = nowMs + POLL_INTERVAL_MS;
-        // Every voter must answer, so no second replica is outvoted before the first has its state again.
-        if (replica.getVoters().size() < 2 || !replica.areAllVotersUsable()) {
+        List<Integer> nodes = listParticipants(step == null ? findDueDispute(nowMs) : step.dispute());
+        if (nodes.size() < 2) {
             abandonStep();
         } else if (step == null) {
-            proposeNextStep(nowMs);
-        } else if (!step.voters().equals(replica.getVoters())) {
+            proposeNextStep(nowMs, nodes);
+        } else if (!step.voters().equals(replica.getVoters()) || !step.nodes().equals(nodes)) {
             abandonStep();
-        } else if (step.answers().size() == step.voters().size()) {
+        } else if (step.answers().size() == step.nodes().size()) {
             proposeResult(step);
         } else {
             requestDigests(step);
@@ -97,12 +101,12 @@ final class ScrubDriver {
     }
 
     void onAnswer(int node, ScrubMessage answer) {
-        if (step == null || step.index() != answer.getIndex() || !step.voters().contains(node)) {
+        if (step == null || step.index() != answer.getIndex() || !step.nodes().contains(node)) {
             return;
         }
         if (answer.hasDigest()) {
             step.answers().put(node, answer);
-            if (step.answers().size() == step.voters().size()) {
+            if (step.answers().size() == step.nodes().size()) {
                 nextActionMs = Long.MIN_VALUE;
             }
         } else {
@@ -129,10 +133,23 @@ final class ScrubDriver {
                 && !isAtStartOfRequestedPass();
     }
 
+    boolean allowsPromotion(int learner, List<Integer> leavingVoters) {
+        return learners.allowsPromotion(learner, leavingVoters);
+    }
+
     void resign() {
+        learners.resign();
         copyMismatches.clear();
         isPassRequested = false;
         abandonStep();
+    }
+
+    /** Every voter must answer for a dispute, so no second replica is outvoted before the first has its state again. */
+    private List<Integer> listParticipants(@Nullable Dispute dispute) {
+        if (dispute == null && learners.isActive()) {
+            return learners.listParticipants();
+        }
+        return replica.areAllVotersUsable() ? replica.getVoters() : List.of();
     }
 
     private void abandonStep() {
@@ -148,6 +165,8 @@ final class ScrubDriver {
     private boolean hasNewRequest() {
         ScrubProgress progress = state.getScrub();
         return isPassRequested
+                || learners.needsPass()
+                || (progress.getLacksVoter() && !progress.hasCursor())
                 || state.getFence().getScrubRequestCount() != progress.getRequestCount()
                 || progress.getConflictCount() + progress.getCompletedConflictCount() > 0;
     }
@@ -187,7 +206,7 @@ final class ScrubDriver {
         copyMismatches.clear();
     }
 
-    private void proposeNextStep(long nowMs) {
+    private void proposeNextStep(long nowMs, List<Integer> nodes) {
         Dispute dispute = findDueDispute(nowMs);
         if (dispute == null && (hasNewRequest() || !state.getScrub().hasCursor())) {
             proposeProgress(createPass(), List.of());
@@ -198,6 +217,7 @@ final class ScrubDriver {
                 .setFrom(state.getScrub().getCursor())
                 .setPageCount(pageCount)
                 .setPageBytes(server.rules().getMaxPageBytes())
+                .addAllNodes(nodes)
                 .setExtentCount(MAX_EXTENT_COUNT);
         if (dispute != null) {
             // The additional page lets rows that have grown reach the end, so that all files cover the same range.
@@ -210,7 +230,8 @@ final class ScrubDriver {
             }
         }
         proposeEntry(ShardEntry.newBuilder().setScrubStep(entry), () -> {
-            step = new Step(replica.getAppliedIndex(), entry.getFrom(), dispute, replica.getVoters(), new TreeMap<>());
+            step = new Step(
+                    replica.getAppliedIndex(), entry.getFrom(), dispute, replica.getVoters(), nodes, new TreeMap<>());
             if (dispute == null && entry.getFrom().equals(RowCursor.getDefaultInstance())) {
                 firstStepIndex = replica.getAppliedIndex();
             }
@@ -230,6 +251,9 @@ final class ScrubDriver {
                 .setStartTimeUs(getWallTimeUs())
                 .setNextStepTimeUs(getWallTimeUs())
                 .setByteCount(0)
+                .clearLearners()
+                .addAllLearners(learners.listNextLearners())
+                .clearLacksVoter()
                 .clearConflictCount()
                 .clearCompletedConflictCount();
     }
@@ -240,7 +264,7 @@ final class ScrubDriver {
                 .setShard(state.getShard())
                 .setIndex(running.index())
                 .setRequest(true);
-        running.voters().stream()
+        running.nodes().stream()
                 .filter(node -> node != self && !running.answers().containsKey(node))
                 .forEach(node ->
                         server.send(node, Lane.DATA, Envelope.newBuilder().setScrub(request)));
@@ -253,7 +277,7 @@ final class ScrubDriver {
     private void proposeResult(Step finished) {
         step = null;
         pageCount = Math.min(server.rules().getScrubPageCount(), 2 * pageCount);
-        ScrubVote vote = new ScrubVote(finished.answers());
+        ScrubVote vote = new ScrubVote(finished.answers()).selectNodes(finished.voters());
         ScrubDigest shortest = vote.getShortestDigest();
         Dispute range = Disputes.createRange(finished.from(), shortest.hasNext() ? shortest.getNext() : null);
         ScrubProgress.Builder progress = state.getScrub().toBuilder();
@@ -278,9 +302,35 @@ final class ScrubDriver {
             recordVerdict(progress, range, outvotedNodes);
         }
         if (dispute == null) {
+            outvotedNodes = recordLearnerResult(progress, finished, range, vote);
             advancePass(progress, shortest);
         }
         proposeProgress(progress, outvotedNodes);
+    }
+
+    /** Returns the learners that are rebuilt, because they differ from what every voter has. After any difference a learner needs a new pass. */
+    private static List<Integer> recordLearnerResult(
+            ScrubProgress.Builder progress, Step finished, Dispute range, ScrubVote voterVote) {
+        boolean hasAllVoters = finished.nodes().containsAll(finished.voters());
+        List<Integer> differingNodes =
+                new ScrubVote(finished.answers()).listDifferingNodes(voterVote.getShortestDigest());
+        progress.setLacksVoter(progress.getLacksVoter() || !hasAllVoters);
+        if (!voterVote.isClean()) {
+            progress.clearLearners();
+            return List.of();
+        }
+        List<Integer> equalLearners = progress.getLearnersList().stream()
+                .filter(node -> finished.nodes().contains(node) && !differingNodes.contains(node))
+                .toList();
+        progress.clearLearners().addAllLearners(equalLearners);
+        if (hasAllVoters) {
+            progress.setOutvotedCount(progress.getOutvotedCount() + differingNodes.size());
+            return differingNodes;
+        } else if (!differingNodes.isEmpty()) {
+            // The learner may be a copy of the absent voter, and the only other replica with the right row.
+            Disputes.assignState(progress, range, DisputeState.DISPUTE_STATE_DECIDABLE);
+        }
+        return List.of();
     }
 
     private void recordVerdict(ScrubProgress.Builder progress, Dispute range, List<Integer> outvotedNodes) {
@@ -317,7 +367,7 @@ final class ScrubDriver {
         } else {
             progress.clearCursor()
                     .setRequested(false)
-                    .setCompletionTimeUs(getWallTimeUs())
+                    .setCompletionTimeUs(progress.getLacksVoter() ? progress.getCompletionTimeUs() : getWallTimeUs())
                     .setNextStepTimeUs(progress.getStartTimeUs() + periodUs);
         }
     }

@@ -8,11 +8,26 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Compares every voter's answer to one scrub step. */
 record ScrubVote(Map<Integer, ScrubMessage> answersByNode) {
+    ScrubVote selectNodes(List<Integer> nodes) {
+        Map<Integer, ScrubMessage> selected = new TreeMap<>(answersByNode);
+        selected.keySet().retainAll(nodes);
+        return new ScrubVote(selected);
+    }
+
+    /** Returns the nodes whose digests are not {@code expected}. */
+    List<Integer> listDifferingNodes(ScrubDigest expected) {
+        return answersByNode.entrySet().stream()
+                .filter(answer -> !answer.getValue().getDigest().equals(expected))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
     /** Every replica may have the same damaged row, so equal digests do not suffice. */
     boolean isClean() {
         return streamDigests().distinct().count() == 1 && streamDigests().allMatch(ScrubVote::isUndamaged);
@@ -52,9 +67,7 @@ record ScrubVote(Map<Integer, ScrubMessage> answersByNode) {
         return candidates.stream()
                 .filter(digest -> candidates.size() == 1 || hasIndependentMajority(digest))
                 .limit(1)
-                .flatMap(right -> answersByNode.entrySet().stream()
-                        .filter(answer -> !answer.getValue().getDigest().equals(right)))
-                .map(Map.Entry::getKey)
+                .flatMap(right -> listDifferingNodes(right).stream())
                 .toList();
     }
 

@@ -33,6 +33,7 @@ import io.shardfence.shard.state.HistoryFencing;
 import io.shardfence.shard.state.ShardProbe;
 import io.shardfence.shard.state.ShardState;
 import io.shardfence.shard.state.WriteActions;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -84,7 +85,15 @@ final class ShardReplica implements StateMachine {
         senders = new CopySenders(server, state, replica, delegator, this::requestReport);
         operations = new OperationHandler(server, state, replica, proposals, senders);
         snapshots = new OpenSnapshots(server, state);
-        cuts = new BackupCuts(server, state, replica, proposals, operations, snapshots);
+        cuts = new BackupCuts(
+                server,
+                state,
+                replica,
+                proposals,
+                operations,
+                snapshots,
+                scrubReader::getOriginNode,
+                range -> sendScrubMessageToLeader(ScrubMessage.newBuilder().setCutMismatch(range)));
         queries = new QueryHandler(server, state, replica, snapshots, cuts);
         tables = new ReplicaTables(server, state, replica);
         incomingCopies = new IncomingCopies(server, state, store, replica, tables);
@@ -302,13 +311,26 @@ final class ShardReplica implements StateMachine {
     }
 
     void onScrubMessage(int peer, ScrubMessage message) {
-        if (message.hasRequestsPass()) {
-            scrubDriver.onRebuiltReplica(peer, message.getIndex());
-            return;
-        } else if (!message.hasRequest()) {
-            scrubDriver.onAnswer(peer, message);
-            return;
+        switch (message.getKindCase()) {
+            case REQUESTS_PASS -> scrubDriver.onRebuiltReplica(peer, message.getIndex());
+            case REQUEST -> answerScrubRequest(peer, message);
+            case CUT_PAGE -> cuts.onPageRequest(peer, message);
+            case CUT_MISMATCH -> {
+                if (replica.isLeader()) {
+                    scrubDriver.onCopyMismatch(message.getCutMismatch());
+                }
+            }
+            case DIGEST, ABANDONED, KIND_NOT_SET -> {
+                if (message.getAnswersCutPage()) {
+                    cuts.onPageAnswer(peer, message);
+                } else {
+                    scrubDriver.onAnswer(peer, message);
+                }
+            }
         }
+    }
+
+    private void answerScrubRequest(int peer, ScrubMessage message) {
         ScrubMessage answer = scrubReader.findAnswer(message.getIndex(), replica.getAppliedIndex());
         if (answer != null) {
             server.send(peer, Lane.DATA, Envelope.newBuilder().setScrub(answer));
@@ -342,6 +364,11 @@ final class ShardReplica implements StateMachine {
     }
 
     @Override
+    public boolean allowsPromotion(int learner, List<Integer> leavingVoters) {
+        return scrubDriver.allowsPromotion(learner, leavingVoters);
+    }
+
+    @Override
     public boolean isDamaged() {
         return damaged;
     }
@@ -358,7 +385,8 @@ final class ShardReplica implements StateMachine {
         incomingCopies.onTick(nowMs);
         scrubReader.onTick(nowMs);
         if (scrubReader.takePassRequest(nowMs)) {
-            requestScrubPass();
+            sendScrubMessageToLeader(
+                    ScrubMessage.newBuilder().setRequestsPass(true).setIndex(replica.getAppliedIndex()));
         }
         followerExports.deleteExpired(nowMs);
         if (replica.isLeader()) {
@@ -424,19 +452,13 @@ final class ShardReplica implements StateMachine {
         measurer.cancelMeasurement();
     }
 
-    private void requestScrubPass() {
+    private void sendScrubMessageToLeader(ScrubMessage.Builder message) {
+        message.setShard(state.getShard());
         if (replica.isLeader()) {
-            scrubDriver.onRebuiltReplica(server.env().nodeId(), replica.getAppliedIndex());
+            onScrubMessage(server.env().nodeId(), message.build());
         } else if (replica.getLeader() != 0
                 && replica.getLeader() != server.env().nodeId()) {
-            server.send(
-                    replica.getLeader(),
-                    Lane.DATA,
-                    Envelope.newBuilder()
-                            .setScrub(ScrubMessage.newBuilder()
-                                    .setShard(state.getShard())
-                                    .setRequestsPass(true)
-                                    .setIndex(replica.getAppliedIndex())));
+            server.send(replica.getLeader(), Lane.DATA, Envelope.newBuilder().setScrub(message));
         }
     }
 

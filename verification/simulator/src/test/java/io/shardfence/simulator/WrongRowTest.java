@@ -11,30 +11,23 @@ import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeDisk;
 import io.shardfence.fakes.FakeNetwork;
 import io.shardfence.protocol.RowChecksums;
-import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.JobState;
-import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.Result;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.ScrubStatus;
 import io.shardfence.protocol.wire.TakeCut;
 import io.shardfence.raft.RaftOptions;
-import io.shardfence.routing.ClusterClient;
 import io.shardfence.routing.ClusterCut;
 import io.shardfence.routing.QueryResult;
-import io.shardfence.routing.SnapshotSink;
-import io.shardfence.routing.SnapshotSink.Header;
 import io.shardfence.shard.state.ShardRules;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.RuleSet;
 import io.shardfence.simulator.cluster.SimulatedNode;
 import io.shardfence.simulator.cluster.Violation;
 import io.shardfence.simulator.fault.WrongRows;
-import java.util.ArrayList;
 import java.util.EnumSet;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -47,16 +40,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** A row is flipped, outdated or missing on one replica of shard 0, while it is read, moved, rebuilt or backed up. */
-class WrongRowTest extends ReplicaScenario {
-    private static final int KEY_COUNT = 64;
+class WrongRowTest extends WrongRowScenario {
     private static final int TABLE_PAGE_BYTES = 256;
     private static final int LOG_PAGE_BYTES = ShardRules.DEFAULT.getMaxPageBytes();
-
-    private enum Fault {
-        FLIPPED,
-        OUTDATED,
-        MISSING
-    }
 
     static Stream<Arguments> listMoves() {
         return Stream.of(Fault.values())
@@ -119,9 +105,7 @@ class WrongRowTest extends ReplicaScenario {
             WrongRows.replaceValue(node, WrongRows.listRowKeys(node, 0).get(17), (byte) index);
         }
         beginMove();
-        simulation.waitWhile(() -> Optional.of(simulation.readStatus().getScrub())
-                .filter(scrub -> scrub.getConflictingShardCount() == 0)
-                .map(String::valueOf));
+        waitUntilUndecided();
         simulation.waitWhile(() -> Optional.of(simulation.readJob("job").getWaitingFor())
                 .filter(reason -> !reason.contains("replicas differ")));
 
@@ -158,9 +142,7 @@ class WrongRowTest extends ReplicaScenario {
 
         beginMove();
 
-        simulation.waitWhile(() -> Optional.of(simulation.readStatus().getScrub())
-                .filter(scrub -> scrub.getConflictingShardCount() == 0)
-                .map(String::valueOf));
+        waitUntilUndecided();
         assertThat(readRows(getFollowers().get(1), 0)).hasSize(KEY_COUNT);
     }
 
@@ -171,9 +153,7 @@ class WrongRowTest extends ReplicaScenario {
 
         rebuildFrom(getFollowers().get(0), getLeader());
 
-        simulation.waitWhile(() -> Optional.of(simulation.readStatus().getScrub())
-                .filter(scrub -> scrub.getConflictingShardCount() == 0)
-                .map(String::valueOf));
+        waitUntilUndecided();
         assertThat(readRows(getFollowers().get(1), 0)).hasSize(KEY_COUNT);
     }
 
@@ -277,71 +257,6 @@ class WrongRowTest extends ReplicaScenario {
         simulation.checkHistory();
     }
 
-    /** Returns no rows if the snapshot fails. */
-    private List<Row> takeSnapshot() {
-        return simulation.awaitResult(done -> getClient().streamSnapshot(0, 30_000, new SnapshotSink() {
-            private final List<Row> rows = new ArrayList<>();
-
-            @Override
-            public void onOpen(Header header) {}
-
-            @Override
-            public void onRows(List<Row> page, Runnable resume) {
-                rows.addAll(page);
-                resume.run();
-            }
-
-            @Override
-            public void onComplete() {
-                done.accept(rows);
-            }
-
-            @Override
-            public void onFailure(Outcome outcome) {
-                done.accept(List.of());
-            }
-        }));
-    }
-
-    private void startCluster(long seed, int pageBytes, RuleSet rules) {
-        simulation = new Simulation(
-                seed,
-                new ClusterShape(3, 3, 2, 3, 8, 1, 4, true, pageBytes, 4_096, RaftOptions.DEFAULT),
-                rules,
-                KEY_COUNT);
-        cluster = simulation.getCluster();
-        simulation.startCluster();
-        simulation.runOperations(OperationType.SET, simulation.getAllKeys());
-        simulation.waitUntil(
-                "every replica applied the writes",
-                () -> getServers().stream()
-                        .allMatch(node -> WrongRows.listRowKeys(node, 0).size() == KEY_COUNT));
-    }
-
-    private static void injectFault(SimulatedNode node, Fault fault, int rowIndex) {
-        byte[] key = WrongRows.listRowKeys(node, 0).get(rowIndex);
-        node.markWrongRows();
-        switch (fault) {
-            case FLIPPED -> WrongRows.flipValueBit(node, key);
-            case OUTDATED -> WrongRows.replaceValue(node, key, (byte) 1);
-            case MISSING -> node.getStateStore().delete(key);
-        }
-    }
-
-    private void rebuildFrom(SimulatedNode node, SimulatedNode source) {
-        cluster.getNetwork().addFilter(createOfferFilter(source));
-        byte[] key = WrongRows.listRowKeys(node, 0).get(0);
-        node.getDisk().corruptRange(KeyRange.createClosed(key, key));
-        node.getStateStore().read(List.of(key), 0, values -> {});
-        simulation.startCluster();
-        assertThat(readRows(node, 0)).isEqualTo(readRows(source, 0));
-    }
-
-    private static FakeNetwork.MessageFilter createOfferFilter(SimulatedNode source) {
-        return (sender, receiver, lane, message) -> sender == source.getId()
-                || message.getRaft().getMessagesList().stream().noneMatch(raft -> raft.hasSnapshotReply());
-    }
-
     private void moveAllChunks() {
         beginMove();
         waitForCommit();
@@ -370,15 +285,11 @@ class WrongRowTest extends ReplicaScenario {
         simulation.checkHistory();
     }
 
-    /** Returns the stored values in hex, which tell the rows apart. */
-    private static List<String> readRows(SimulatedNode node, int shard) {
-        return WrongRows.listRowKeys(node, shard).stream()
-                .map(key -> HexFormat.of().formatHex(node.getStateStore().get(key)))
-                .sorted()
-                .toList();
+    private List<Row> takeSnapshot() {
+        return collectRows(sink -> getClient().streamSnapshot(0, 30_000, sink));
     }
 
-    private ClusterClient getClient() {
-        return simulation.getOperator().getClient().client();
+    private void startCluster(long seed, int pageBytes, RuleSet rules) {
+        startCluster(seed, new ClusterShape(3, 3, 2, 3, 8, 1, 4, true, pageBytes, 4_096, RaftOptions.DEFAULT), rules);
     }
 }

@@ -5,11 +5,14 @@ import io.shardfence.protocol.env.BackupWorkers.CutPage;
 import io.shardfence.protocol.env.StorePage;
 import io.shardfence.protocol.env.StoreSnapshot;
 import io.shardfence.protocol.wire.ChunkRange;
+import io.shardfence.protocol.wire.CutPageRequest;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.RowCursor;
+import io.shardfence.protocol.wire.ScrubDigest;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 
 /** A shard's rows and delete records as of its creation. Callbacks never run after {@link #close}. */
 public final class PinnedRows implements AutoCloseable {
@@ -18,7 +21,7 @@ public final class PinnedRows implements AutoCloseable {
     private final List<ChunkRange> chunks;
     private final RowSnapshot rows;
     private final StoreSnapshot deleteRecords;
-    private final List<Integer> deleteVersions;
+    private final int maxDeleteVersion;
     private final int minDeleteVersion;
 
     public PinnedRows(ShardState state) {
@@ -27,12 +30,8 @@ public final class PinnedRows implements AutoCloseable {
         chunks = state.ownership.getOwnedRanges();
         rows = state.openSnapshot(state.ownership.getOwnedExtents(0, Integer.MAX_VALUE));
         deleteRecords = state.store.openSnapshot(DeleteRecords.getTableRange());
-        deleteVersions = state.deleteRecords.listVersions();
+        maxDeleteVersion = state.deleteRecords.listVersions().stream().reduce(format.getVersion(), Math::max);
         minDeleteVersion = state.deleteRecords.getMinVersion();
-    }
-
-    public RowSnapshot getRows() {
-        return rows;
     }
 
     public RowFormat getFormat() {
@@ -48,29 +47,40 @@ public final class PinnedRows implements AutoCloseable {
         return minDeleteVersion <= rowVersion && rowVersion <= format.getVersion();
     }
 
+    /** Includes the versions that have no record here, because another replica may have one. Requires {@link #hasChangesFrom}. */
     public List<Integer> listDeleteVersions(int minVersion) {
-        return deleteVersions.stream().filter(version -> version >= minVersion).toList();
+        return IntStream.rangeClosed(minVersion, maxDeleteVersion).boxed().toList();
     }
 
-    /** Scans {@code maxBytes} of rows, and returns those of {@code minVersion} or later. */
-    public void readRows(int minVersion, RowCursor from, int maxBytes, Consumer<CutPage> onPage) {
-        rows.readCheckedPage(from, maxBytes, page -> onPage.accept(createPage(page, minVersion)));
-    }
-
-    /** Returns the keys as rows with empty values. */
-    public void readDeletedKeys(int version, RowCursor from, int maxBytes, Consumer<CutPage> onPage) {
+    /** Passes on the scanned rows of {@code minVersion} or later, and the digest of all. A deleted key is a row with an empty value. */
+    public void readPage(CutPageRequest request, int minVersion, BiConsumer<CutPage, ScrubDigest> onPage) {
+        RowCursor from = request.getFrom();
+        int version = request.getDeleteVersion();
+        if (version == 0) {
+            rows.readCheckedPage(
+                    from,
+                    request.getMaxBytes(),
+                    (page, hash) -> onPage.accept(createPage(page, minVersion), createDigest(page, hash)));
+            return;
+        }
         byte[] firstKey = StoreKeys.encodeKey(StoreKeys.DELETE_RECORD, version, from.getPosition(), from.getKey());
         deleteRecords.readPage(
                 DeleteRecords.listRanges(List.of(version), chunks, space, firstKey),
                 Integer.MAX_VALUE,
-                maxBytes,
-                page -> onPage.accept(createPage(page, 0)));
+                request.getMaxBytes(),
+                page -> onPage.accept(createPage(page, 0), createDigest(page, RowDigester.hashKeys(page))));
     }
 
     @Override
     public void close() {
         rows.close();
         deleteRecords.close();
+    }
+
+    private static ScrubDigest createDigest(StorePage page, long hash) {
+        ScrubDigest.Builder digest = ScrubDigest.newBuilder().setHash(hash);
+        byte[] nextKey = page.nextKey();
+        return (nextKey == null ? digest : digest.setNext(StoreKeys.decodeCursor(nextKey))).build();
     }
 
     private CutPage createPage(StorePage page, int minVersion) {

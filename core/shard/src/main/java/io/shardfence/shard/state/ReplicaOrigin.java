@@ -39,6 +39,10 @@ public final class ReplicaOrigin {
         int ownNode = state.env.nodeId();
         if (node == 0) {
             saveNodes(ownNode, ownNode);
+        } else if (entry.getScrubStep().getNodesCount() > 0
+                && !entry.getScrubStep().getNodesList().contains(ownNode)) {
+            // A learner applies the steps of a pass that does not compare it.
+            saveNodes(node, node);
         } else if (entry.hasScrubStep()
                 && !entry.getScrubStep().getChecksDispute()
                 && entry.getScrubStep().getFrom().equals(RowCursor.getDefaultInstance())) {
@@ -49,7 +53,10 @@ public final class ReplicaOrigin {
     }
 
     private static boolean isCleanPass(ScrubProgress progress) {
-        return !progress.hasCursor() && progress.getDisputesCount() == 0 && progress.getCompletedConflictCount() == 0;
+        return !progress.hasCursor()
+                && !progress.getLacksVoter()
+                && progress.getDisputesCount() == 0
+                && progress.getCompletedConflictCount() == 0;
     }
 
     private void saveNodes(int newNode, int newNextNode) {

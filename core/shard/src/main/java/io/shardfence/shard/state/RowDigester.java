@@ -39,6 +39,11 @@ final class RowDigester implements RowCheck {
         return count;
     }
 
+    /** For records that have no value. */
+    static long hashKeys(StorePage page) {
+        return page.keys().stream().mapToLong(HASH::hashBytes).sum();
+    }
+
     long getHash() {
         return hash;
     }

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 
 /** The rows of some ascending extents at one instant. Callbacks never run after {@link #close}. */
 public final class RowSnapshot implements AutoCloseable {
@@ -44,7 +45,8 @@ public final class RowSnapshot implements AutoCloseable {
 
     /** Reads from {@code from} until either limit is reached, with {@link #checkRows}. The callback never runs within the call. */
     public void readPage(RowCursor from, int maxRowCount, int maxBytes, Consumer<RowPage> onPage) {
-        snapshot.readPage(listRanges(from), maxRowCount, maxBytes, checkRows(page -> onPage.accept(decodePage(page))));
+        snapshot.readPage(
+                listRanges(from), maxRowCount, maxBytes, checkRows((page, hash) -> onPage.accept(decodePage(page))));
     }
 
     /** As {@link #readPage}, with the store's keys and values, and without a check. */
@@ -54,11 +56,11 @@ public final class RowSnapshot implements AutoCloseable {
 
     /** As {@link #readCheckedPage}, with the values as their users wrote them. */
     public void readDecodedPage(RowCursor from, int maxBytes, Consumer<RowPage> onPage) {
-        readCheckedPage(from, maxBytes, page -> onPage.accept(decodePage(page)));
+        readCheckedPage(from, maxBytes, (page, hash) -> onPage.accept(decodePage(page)));
     }
 
     /** Reads a page of a long scan under the pacer, with {@link #checkRows}. */
-    void readCheckedPage(RowCursor from, int maxBytes, Consumer<StorePage> onPage) {
+    void readCheckedPage(RowCursor from, int maxBytes, ObjLongConsumer<StorePage> onPage) {
         readStorePage(from, maxBytes, checkRows(onPage));
     }
 
@@ -95,13 +97,14 @@ public final class RowSnapshot implements AutoCloseable {
         snapshot.close();
     }
 
-    /** If a row is damaged, the replica is marked damaged as for a damaged block, and {@code onPage} never runs. */
-    private Consumer<StorePage> checkRows(Consumer<StorePage> onPage) {
+    /** If a row is damaged, the replica is marked damaged as for a damaged block, and {@code onPage} never runs. Otherwise it also gets the rows' hash. */
+    private Consumer<StorePage> checkRows(ObjLongConsumer<StorePage> onPage) {
         return page -> {
-            if (countIntactRows(page) < page.keys().size()) {
+            RowDigester digester = new RowDigester(format, StoreKeys.ID_PREFIX_BYTES);
+            if (digester.countIntactRows(page) < page.keys().size()) {
                 damageListener.accept("a scan, backup or snapshot");
             } else {
-                onPage.accept(page);
+                onPage.accept(page, digester.getHash());
             }
         };
     }

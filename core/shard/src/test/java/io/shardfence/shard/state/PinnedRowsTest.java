@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.shardfence.fakes.FakeScheduler;
 import io.shardfence.protocol.Positions;
+import io.shardfence.protocol.wire.CutPageRequest;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.RowCursor;
 import java.util.ArrayList;
@@ -27,12 +28,17 @@ class PinnedRowsTest {
         List<Row> readRows = new ArrayList<>();
         RowCursor start = RowCursor.getDefaultInstance();
 
-        try (PinnedRows pinned = new PinnedRows(state)) {
+        try (PinnedRows pinned = new PinnedRows(state);
+                RowSnapshot snapshot = openSnapshot(state)) {
             if (isUpload) {
-                pinned.readRows(
-                        0, start, 1_000, page -> readRows.addAll(page.rows().get()));
+                CutPageRequest request =
+                        CutPageRequest.newBuilder().setMaxBytes(1_000).build();
+                pinned.readPage(
+                        request,
+                        0,
+                        (page, digest) -> readRows.addAll(page.rows().get()));
             } else {
-                pinned.getRows().readDecodedPage(start, 1_000, page -> readRows.addAll(page.rows()));
+                snapshot.readDecodedPage(start, 1_000, page -> readRows.addAll(page.rows()));
             }
             scheduler.runFor(10_000);
         }
@@ -52,13 +58,16 @@ class PinnedRowsTest {
         state.store.put(StoreKeys.encodeKey(StoreKeys.ROW, 0, position + 1, key), new byte[1]);
         List<Row> rowsBeforeDamage = new ArrayList<>();
 
-        try (PinnedRows pinned = new PinnedRows(state)) {
-            pinned.getRows()
-                    .readIntactRows(RowCursor.getDefaultInstance(), 1_000, page -> {}, rowsBeforeDamage::addAll);
+        try (RowSnapshot snapshot = openSnapshot(state)) {
+            snapshot.readIntactRows(RowCursor.getDefaultInstance(), 1_000, page -> {}, rowsBeforeDamage::addAll);
 
             scheduler.runFor(10_000);
         }
 
         assertThat(rowsBeforeDamage).extracting(Row::getKey).containsExactly(intactKey);
+    }
+
+    private static RowSnapshot openSnapshot(ShardState state) {
+        return state.openSnapshot(state.getOwnership().getOwnedExtents(0, Integer.MAX_VALUE));
     }
 }

@@ -124,7 +124,7 @@ public final class ClusterMetrics {
         metrics.addCounter("scrub_outvoted_replicas", "Replicas that the scrub found wrong, and had rebuilt.", (double)
                 scrub.getOutvotedReplicaCount());
         metrics.addCounter(
-                "copy_mismatches", "Batches of moves that a second replica of their donor did not confirm.", (double)
+                "copy_mismatches", "Batches of moves and backups that a second replica did not confirm.", (double)
                         scrub.getCopyMismatchCount());
         metrics.addGauge(
                 "scrub_conflicting_shards",
