@@ -87,7 +87,7 @@ class UpgradeTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"format-5-moves.zip", "format-6-moves.zip"})
+    @ValueSource(strings = {"format-5-moves.zip", "format-6-moves.zip", "format-7-moves.zip"})
     void aClusterKilledWithMovesInFlightKeepsEveryRowAndGoesOnMoving(String archiveName) throws IOException {
         ClusterFile file = ReleasedCluster.extractFiles(archiveName, directory);
         LocalCluster cluster = LocalCluster.startCluster(directory, LocalClusterOptions.DEFAULT);
