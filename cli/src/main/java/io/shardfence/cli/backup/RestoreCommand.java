@@ -50,7 +50,8 @@ public final class RestoreCommand extends ChangeCommand {
 
     @Option(
             names = "--accept-data-loss",
-            description = "With --abandon: serve all requests, and report the rows that were not loaded as not found.")
+            description = "With --abandon: serve all requests, and report the rows that were not loaded as not found."
+ + " With --volumes --unmarked: go on although some shard has no majority of running replicas.")
     private boolean acceptDataLoss;
 
     @Option(
@@ -80,8 +81,8 @@ public final class RestoreCommand extends ChangeCommand {
                         true)
                 != 1) {
             throw new IllegalArgumentException("give one of DIR, --repository, --volumes, --discard and --abandon");
-        } else if (acceptDataLoss && !abandon) {
-            throw new IllegalArgumentException("--accept-data-loss needs --abandon");
+        } else if (acceptDataLoss && !abandon && !volumeOptions.isPresent()) {
+            throw new IllegalArgumentException("--accept-data-loss needs --abandon, or --volumes --unmarked");
         } else if (unpinned && !repositoryOptions.isPresent()) {
             throw new IllegalArgumentException("--unpinned needs --repository");
         } else if (discard && repositoryOptions.hasBackupId()) {
@@ -89,7 +90,7 @@ public final class RestoreCommand extends ChangeCommand {
                     "--discard takes no --backup: it discards the cluster's unfinished restore");
         }
         if (volumeOptions.isPresent()) {
-            CommandReply reply = volumeOptions.restoreVolumes(admin, getId("restore"), getTimeout(), this::printNotice);
+            CommandReply reply = volumeOptions.restoreVolumes(admin, getId("restore"), acceptDataLoss, getTimeout(), this::printNotice);
             return reportReply(
                     reply, () -> VolumeRestoreOptions.describeOutcome(reply.getOutcome(), this::formatCommand));
         }

@@ -10,6 +10,7 @@ import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.wire.CommandReply;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.RestoreVolumesCommand;
 import io.shardfence.protocol.wire.StatusReply;
 import java.time.Duration;
 import java.util.StringJoiner;
@@ -42,9 +43,9 @@ final class VolumeRestoreOptions {
     }
 
     /** Returns an OK only once every shard serves. */
-    CommandReply restoreVolumes(AdminClient admin, String id, Duration timeout, Consumer<String> notices)
+    CommandReply restoreVolumes(AdminClient admin, String id, boolean acceptsDataLoss, Duration timeout, Consumer<String> notices)
             throws InterruptedException {
-        CommandReply reply = admin.restoreVolumes(id, unmarked);
+        CommandReply reply = admin.restoreVolumes(id, RestoreVolumesCommand.newBuilder().setUnmarked(unmarked).setAcceptDataLoss(acceptsDataLoss).build());
         if (reply.getOutcome().getStatus() != OutcomeStatus.OUTCOME_STATUS_OK) {
             return reply;
         }

@@ -85,6 +85,7 @@ class VolumeSnapshotTest {
         String historyId = cluster.runJson(0, "status").get("history_id").asText();
         cluster.runJson(3, "restore", "--volumes");
         cluster.runJson(2, "restore", "--unmarked");
+        cluster.runJson(2, "restore", "--volumes", "--accept-data-loss");
         JsonNode restore = cluster.runJson(0, "restore", "--volumes", "--unmarked");
 
         assertThat(restore.at("/outcome/history_id").asText()).hasSize(16).isNotEqualTo(historyId);

@@ -44,6 +44,7 @@ import io.shardfence.protocol.wire.RulesReply;
 import io.shardfence.protocol.wire.ShardChunksReply;
 import io.shardfence.protocol.wire.ShardsQuery;
 import io.shardfence.protocol.wire.ShardsReply;
+import io.shardfence.protocol.wire.RestoreVolumesCommand;
 import io.shardfence.protocol.wire.StartCommand;
 import io.shardfence.protocol.wire.StatusQuery;
 import io.shardfence.protocol.wire.StatusReply;
@@ -174,13 +175,10 @@ public final class AdminClient implements AutoCloseable {
     }
 
     /**
-     * Begins a new history on nodes that were started on their volume snapshots. The shards resume soon after its OK. With
-     * {@code unmarked} it takes every running member, whatever its marker.
+     * Begins a new history on nodes that were started on their volume snapshots. The shards resume soon after its OK.
      */
-    public CommandReply restoreVolumes(String id, boolean unmarked) {
-        Command.Builder command = Command.newBuilder().setId(id);
-        command.getRestoreVolumesBuilder().setUnmarked(unmarked);
-        return executeCommand(command.build());
+    public CommandReply restoreVolumes(String id, RestoreVolumesCommand restore) {
+        return executeCommand(Command.newBuilder().setId(id).setRestoreVolumes(restore).build());
     }
 
     /** Lets the nodes go on that lost power while volume snapshots were being taken. No volume may have been restored. */

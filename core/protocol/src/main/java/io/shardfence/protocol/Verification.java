@@ -44,6 +44,7 @@ public final class Verification {
     private long requestId;
     private int roundCount;
     private boolean started;
+    private boolean isSuperseded;
 
     /** {@code isLoggedMember} tells whether the log of a local replica names a node, which the topology may not do yet. */
     public Verification(Environment env, NodeHistory history, IntPredicate isLoggedMember) {
@@ -60,6 +61,14 @@ public final class Verification {
         started = true;
         env.scheduler().repeat(REQUEST_INTERVAL_MS, this::sendRequests);
         sendRequests();
+    }
+
+    /** A node whose history a restore has superseded is unverified, and asks no peer, because its peers may be verified in the same discarded history. */
+    public void setSuperseded(boolean superseded) {
+        isSuperseded = superseded;
+        if (superseded) {
+            history.setVerified(false);
+        }
     }
 
     public void setTopology(Topology current) {
@@ -166,7 +175,7 @@ public final class Verification {
     }
 
     private boolean needsVerification() {
-        return started && history.getId() != 0 && !history.isVerified();
+        return started && !isSuperseded && history.getId() != 0 && !history.isVerified();
     }
 
     private void onHistoryChange() {
@@ -175,6 +184,7 @@ public final class Verification {
         }
         historyId = history.getId();
         requestId = env.random().nextLong();
+        isSuperseded = false;
         introducedPeers.clear();
         peerStatuses
                 .values()

@@ -3,6 +3,7 @@ package io.shardfence.shard;
 import io.shardfence.protocol.Histories;
 import io.shardfence.protocol.NodeHistory;
 import io.shardfence.protocol.Recoveries;
+import io.shardfence.protocol.Verification;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.ClusterHistory;
 import io.shardfence.protocol.wire.Directive;
@@ -16,7 +17,10 @@ import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A server's part in {@code recover --coordinators}: it describes itself, follows the child history, and has its shards fenced. */
+/**
+ * A server's part in {@code recover --coordinators}: it describes itself, follows the child history, and has its shards fenced. It also
+ * ends the verification of a server that has missed a restore of volumes, whose child history it cannot follow.
+ */
 final class RecoveryResponder {
     private static final Logger LOG = LoggerFactory.getLogger(RecoveryResponder.class);
 
@@ -26,14 +30,16 @@ final class RecoveryResponder {
     private final ServerContext server;
     private final HostedShards shards;
     private final NodeHistory history;
+    private final Verification verification;
     private final ShutdownTokens tokens;
     private final Map<Integer, Long> heartbeatTimesByLeaderMs = new TreeMap<>();
     private long lastLeaderTimeMs;
 
-    RecoveryResponder(ServerContext server, HostedShards shards, NodeHistory history, ShutdownTokens tokens) {
+    RecoveryResponder(ServerContext server, HostedShards shards, NodeHistory history, Verification verification, ShutdownTokens tokens) {
         this.server = server;
         this.shards = shards;
         this.history = history;
+        this.verification = verification;
         this.tokens = tokens;
         lastLeaderTimeMs = server.getNowMs();
     }
@@ -41,6 +47,7 @@ final class RecoveryResponder {
     void onLeaderHeartbeat(int coordinator) {
         lastLeaderTimeMs = server.getNowMs();
         heartbeatTimesByLeaderMs.put(coordinator, lastLeaderTimeMs);
+        verification.setSuperseded(false);
     }
 
     /**
@@ -49,14 +56,21 @@ final class RecoveryResponder {
      */
     void onHistoryStatus(HistoryStatus status) {
         ClusterHistory child = status.getHistory();
-        if (child.getParentId() != 0
-                && child.getParentId() == history.getId()
-                && child.getWindowId() == 0
-                && server.getNowMs() - lastLeaderTimeMs >= LEADER_TIMEOUT_MS) {
+        if (child.getParentId() == 0
+                || child.getParentId() != history.getId()
+                || server.getNowMs() - lastLeaderTimeMs < LEADER_TIMEOUT_MS) {
+            return;
+        }
+        if (child.getWindowId() == 0) {
             LOG.warn("following the recovered coordinators: history={}", Histories.formatId(child.getId()));
             // The record of the tokens that were used is lost with the coordinators.
             tokens.refusePendingTokens();
             history.adoptChild(child);
+        } else if (status.getVerified() && history.isVerified()) {
+            LOG.warn(
+                    "a restore of volumes has begun history {}, so this server answers no client until it hears a coordinator leader of its own",
+                    Histories.formatId(child.getId()));
+            verification.setSuperseded(true);
         }
     }
 

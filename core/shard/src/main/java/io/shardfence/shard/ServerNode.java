@@ -121,7 +121,7 @@ public final class ServerNode implements Endpoint {
         leaderWatches = new LeaderWatches(server.replies());
         transferControl = new TransferControl(server);
         shards = new HostedShards(server);
-        recoveryResponder = new RecoveryResponder(server, shards, history, raftHost.getShutdownTokens());
+        recoveryResponder = new RecoveryResponder(server, shards, history, verification, raftHost.getShutdownTokens());
         stateStore.setCorruptionListener(range -> shards.onCorruption(range, raftHost));
         replicaSizes = new ReplicaSizes(server);
         retainedShards = new RetainedShards(server, raftHost);

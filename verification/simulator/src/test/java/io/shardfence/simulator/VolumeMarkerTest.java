@@ -9,6 +9,8 @@ import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeDisk;
+import io.shardfence.protocol.Histories;
+import io.shardfence.fakes.FakeNetwork;
 import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
@@ -117,6 +119,36 @@ class VolumeMarkerTest {
         restoreVolumes(OUTCOME_STATUS_OK);
         assertThat(readValue()).contains("before");
         assertThat(laterNodes).noneMatch(node -> node.getHistory().isVerified());
+    }
+
+    @Test
+    void laterServersThatRunCutOffDuringTheRestoreServeOnlyBesideTheirOwnCoordinators() {
+        takeSnapshots();
+        ClusterSpec clusterFile = cluster.getClusterFile();
+        List<SimulatedNode> laterNodes = replaceNodes(servers.subList(0, 2));
+        ClusterSpec laterClusterFile = cluster.getClusterFile();
+        Map<SimulatedNode, FakeDisk> laterDisks = new LinkedHashMap<>();
+        cluster.getNetwork().isolateNodes(laterNodes.stream().map(SimulatedNode::getId).toList());
+        for (SimulatedNode node : nodes) {
+            node.getProcess().crash();
+            laterDisks.put(node, node.getDisk());
+            node.replaceDisk(snapshots.get(node).copy());
+        }
+        cluster.setClusterFile(clusterFile);
+        startNodes(nodes);
+        restoreVolumes(OUTCOME_STATUS_OK);
+        assertThat(laterNodes).allMatch(node -> node.getHistory().isVerified());
+
+        cluster.getNetwork().unblockAllLinks();
+        simulation.getScheduler().runFor(10_000);
+        assertThat(laterNodes).noneMatch(node -> node.getHistory().isVerified());
+
+        nodes.forEach(node -> node.replaceDisk(laterDisks.get(node)));
+        cluster.setClusterFile(laterClusterFile);
+        startNodes(coordinators);
+        startNodes(servers.subList(2, 3));
+        assertThat(laterNodes).allMatch(node -> node.getHistory().isVerified());
+        assertThat(readValue()).contains("after");
     }
 
     @Test
@@ -429,6 +461,76 @@ class VolumeMarkerTest {
         assertThat(outcome.getExcludedNodesList()).hasSize(2);
         assertThat(readValue()).contains("before");
         assertThat(laterNodes).noneMatch(node -> node.getHistory().isVerified());
+    }
+
+    @Test
+    void unmarkedRestoreIsRefusedUntilAMajorityOfEachShardAnswers() {
+        restoreUnmarkedVolumes();
+        List<SimulatedNode> slowServers = servers.subList(0, 2);
+        slowServers.forEach(node -> node.getProcess().pause());
+
+        Outcome refusal = runCommand(Commands.createVolumeRestore("early", true));
+
+        assertThat(refusal.getStatus()).isEqualTo(OUTCOME_STATUS_REJECTED);
+        assertThat(refusal.getReason()).contains("shard 0", "--accept-data-loss");
+        slowServers.forEach(node -> node.getProcess().resume());
+        checkAllNodesJoin(requireOk(Commands.createVolumeRestore("restore", true)));
+    }
+
+    @Test
+    void unmarkedRestoreWaitsUntilAMajorityOfEachShardHasStoredIt() {
+        restoreUnmarkedVolumes();
+        FakeNetwork.MessageFilter filter = (sender, receiver, lane, message) ->
+                receiver <= servers.get(0).getId()
+                        || !message.getVolume().getRestoreRequest().hasRestore();
+        cluster.getNetwork().addFilter(filter);
+        simulation.getScheduler().schedule(12_000, () -> cluster.getNetwork().removeFilter(filter));
+
+        checkAllNodesJoin(requireOk(Commands.createVolumeRestore("restore", true)));
+    }
+
+    /** The restart ends while the coordinators, which wait for the last server, are still verified in the parent history. */
+    @Test
+    void serverThatRestartsAfterStoringAnUnmarkedRestoreJoinsIt() {
+        restoreUnmarkedVolumes();
+        SimulatedNode restarted = servers.get(0);
+        FakeNetwork.MessageFilter filter = (sender, receiver, lane, message) ->
+                receiver != servers.get(2).getId()
+                        || !message.getVolume().getRestoreRequest().hasRestore();
+        cluster.getNetwork().addFilter(filter);
+        simulation.getScheduler().schedule(1_500, () -> {
+            assertThat(restarted.getDisk().getMarker()).isNotNull();
+            NodeFaults.crashNode(restarted).run();
+        });
+        simulation.getScheduler().schedule(4_000, () -> cluster.getNetwork().removeFilter(filter));
+
+        checkAllNodesJoin(requireOk(Commands.createVolumeRestore("restore", true)));
+    }
+
+    @Test
+    void unmarkedRestoreGoesOnWithoutAMajorityOfAShardIfDataLossIsAccepted() {
+        restoreUnmarkedVolumes();
+        servers.subList(0, 2).forEach(node -> node.getProcess().crash());
+        Command.Builder restore = Commands.createVolumeRestore("restore", true).toBuilder();
+        restore.getRestoreVolumesBuilder().setAcceptDataLoss(true);
+
+        assertThat(requireOk(restore.build()).getExcludedNodesList()).hasSize(2);
+    }
+
+    private void restoreUnmarkedVolumes() {
+        copyDisks(nodes);
+        writeValue("discarded");
+        restoreSnapshots(nodes);
+        startNodes(nodes);
+    }
+
+    private void checkAllNodesJoin(Outcome restore) {
+        assertThat(restore.getExcludedNodesList()).isEmpty();
+        simulation.getScheduler().runFor(10_000);
+        assertThat(nodes)
+                .extracting(node -> Histories.formatId(node.getHistory().getId()))
+                .containsOnly(restore.getHistoryId());
+        assertThat(readValue()).contains("before");
     }
 
     private JobState readJobState() {

@@ -129,14 +129,22 @@ public final class VolumeRestorer {
                         nodeNames::get)
                 .map(
                         gaps -> "no majority of the replicas runs on a usable volume snapshot in " + gaps
-                                + "; restore and start those nodes, and repeat the command. With --unmarked the other groups resume without them");
+                                + "; restore and start those nodes, and repeat the command. With --unmarked --accept-data-loss the other groups resume without them");
     }
 
     private Optional<String> checkUnmarkedVolumes() {
+        return findUnmarkedGaps(this::isAdmitted)
+                .map(gaps -> "no majority of the replicas runs in " + gaps
+                        + "; start those nodes, and repeat the command. If a shard's volumes are lost, add --accept-data-loss");
+    }
+
+    /** An unmarked node that misses the restore stays in the parent history, where a majority of a shard would go on serving. */
+    private Optional<String> findUnmarkedGaps(IntPredicate isIncluded) {
+        boolean acceptsDataLoss = command.getRestoreVolumes().getAcceptDataLoss();
         return MarkedQuorums.findGaps(
-                        topology, (node, group) -> group != Groups.COORDINATOR || isAdmitted(node), nodeNames::get)
-                .map(gaps ->
-                        "no majority of the replicas runs in " + gaps + "; start those nodes, and repeat the command");
+                topology,
+                (node, group) -> (acceptsDataLoss && group != Groups.COORDINATOR) || isIncluded.test(node),
+                nodeNames::get);
     }
 
     /** Continues the restore that most nodes have accepted. The hedges of one call propose the same id, so that they cannot split the nodes. */
@@ -183,6 +191,7 @@ public final class VolumeRestorer {
         }
         return hasAccepted.test(env.nodeId())
                         && 2 * coordinators.stream().filter(hasAccepted::test).count() > coordinators.size()
+                        && (!admitsUnmarked || findUnmarkedGaps(hasAccepted).isEmpty())
                 ? new Accepted(restore)
                 : new Unfinished("the new history is not stored on " + MarkedQuorums.joinFirst(listNodes(isAwaited)));
     }

@@ -231,6 +231,10 @@ public final class MarkerKeeper {
             saveMarker(VolumeMarker.newBuilder().setOutdated(true).build(), this::recoverOutdatedDisk);
         } else if (VolumeRestores.isRestoredFrom(history.getHistory(), own)) {
             recoverRestoredDisk(own);
+        } else if (own.hasRestore() && own.getWindowId() == 0) {
+            // A coordinator may already count this acceptance, which is the only way into that history for an unmarked node.
+            acceptTimeMs = env.scheduler().getNowMs();
+            startReplicas();
         } else {
             env.tracer().hitProbe(VolumeProbe.CRASH_IN_WINDOW_RELEASED);
             if (verdict.getOpen()) {
