@@ -51,7 +51,7 @@ public final class RestoreCommand extends ChangeCommand {
     @Option(
             names = "--accept-data-loss",
             description = "With --abandon: serve all requests, and report the rows that were not loaded as not found."
- + " With --volumes --unmarked: go on although some shard has no majority of running replicas.")
+                    + " With --volumes --unmarked: go on although some shard has no majority of running replicas.")
     private boolean acceptDataLoss;
 
     @Option(
@@ -90,7 +90,8 @@ public final class RestoreCommand extends ChangeCommand {
                     "--discard takes no --backup: it discards the cluster's unfinished restore");
         }
         if (volumeOptions.isPresent()) {
-            CommandReply reply = volumeOptions.restoreVolumes(admin, getId("restore"), acceptDataLoss, getTimeout(), this::printNotice);
+            CommandReply reply = volumeOptions.restoreVolumes(
+                    admin, getId("restore"), acceptDataLoss, getTimeout(), this::printNotice);
             return reportReply(
                     reply, () -> VolumeRestoreOptions.describeOutcome(reply.getOutcome(), this::formatCommand));
         }

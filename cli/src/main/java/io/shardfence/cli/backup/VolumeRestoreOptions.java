@@ -43,9 +43,15 @@ final class VolumeRestoreOptions {
     }
 
     /** Returns an OK only once every shard serves. */
-    CommandReply restoreVolumes(AdminClient admin, String id, boolean acceptsDataLoss, Duration timeout, Consumer<String> notices)
+    CommandReply restoreVolumes(
+            AdminClient admin, String id, boolean acceptsDataLoss, Duration timeout, Consumer<String> notices)
             throws InterruptedException {
-        CommandReply reply = admin.restoreVolumes(id, RestoreVolumesCommand.newBuilder().setUnmarked(unmarked).setAcceptDataLoss(acceptsDataLoss).build());
+        CommandReply reply = admin.restoreVolumes(
+                id,
+                RestoreVolumesCommand.newBuilder()
+                        .setUnmarked(unmarked)
+                        .setAcceptDataLoss(acceptsDataLoss)
+                        .build());
         if (reply.getOutcome().getStatus() != OutcomeStatus.OUTCOME_STATUS_OK) {
             return reply;
         }

@@ -38,13 +38,13 @@ import io.shardfence.protocol.wire.RecoverCoordinatorsReply;
 import io.shardfence.protocol.wire.RecoverCoordinatorsRequest;
 import io.shardfence.protocol.wire.RecoverReply;
 import io.shardfence.protocol.wire.ReshardCommand;
+import io.shardfence.protocol.wire.RestoreVolumesCommand;
 import io.shardfence.protocol.wire.ResumeHistoryCommand;
 import io.shardfence.protocol.wire.RulesQuery;
 import io.shardfence.protocol.wire.RulesReply;
 import io.shardfence.protocol.wire.ShardChunksReply;
 import io.shardfence.protocol.wire.ShardsQuery;
 import io.shardfence.protocol.wire.ShardsReply;
-import io.shardfence.protocol.wire.RestoreVolumesCommand;
 import io.shardfence.protocol.wire.StartCommand;
 import io.shardfence.protocol.wire.StatusQuery;
 import io.shardfence.protocol.wire.StatusReply;
@@ -178,7 +178,8 @@ public final class AdminClient implements AutoCloseable {
      * Begins a new history on nodes that were started on their volume snapshots. The shards resume soon after its OK.
      */
     public CommandReply restoreVolumes(String id, RestoreVolumesCommand restore) {
-        return executeCommand(Command.newBuilder().setId(id).setRestoreVolumes(restore).build());
+        return executeCommand(
+                Command.newBuilder().setId(id).setRestoreVolumes(restore).build());
     }
 
     /** Lets the nodes go on that lost power while volume snapshots were being taken. No volume may have been restored. */

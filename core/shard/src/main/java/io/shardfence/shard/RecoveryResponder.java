@@ -35,7 +35,12 @@ final class RecoveryResponder {
     private final Map<Integer, Long> heartbeatTimesByLeaderMs = new TreeMap<>();
     private long lastLeaderTimeMs;
 
-    RecoveryResponder(ServerContext server, HostedShards shards, NodeHistory history, Verification verification, ShutdownTokens tokens) {
+    RecoveryResponder(
+            ServerContext server,
+            HostedShards shards,
+            NodeHistory history,
+            Verification verification,
+            ShutdownTokens tokens) {
         this.server = server;
         this.shards = shards;
         this.history = history;

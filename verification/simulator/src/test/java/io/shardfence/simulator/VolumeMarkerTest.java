@@ -9,9 +9,9 @@ import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeDisk;
-import io.shardfence.protocol.Histories;
 import io.shardfence.fakes.FakeNetwork;
 import io.shardfence.protocol.Groups;
+import io.shardfence.protocol.Histories;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
@@ -128,7 +128,8 @@ class VolumeMarkerTest {
         List<SimulatedNode> laterNodes = replaceNodes(servers.subList(0, 2));
         ClusterSpec laterClusterFile = cluster.getClusterFile();
         Map<SimulatedNode, FakeDisk> laterDisks = new LinkedHashMap<>();
-        cluster.getNetwork().isolateNodes(laterNodes.stream().map(SimulatedNode::getId).toList());
+        cluster.getNetwork()
+                .isolateNodes(laterNodes.stream().map(SimulatedNode::getId).toList());
         for (SimulatedNode node : nodes) {
             node.getProcess().crash();
             laterDisks.put(node, node.getDisk());
@@ -480,8 +481,8 @@ class VolumeMarkerTest {
     @Test
     void unmarkedRestoreWaitsUntilAMajorityOfEachShardHasStoredIt() {
         restoreUnmarkedVolumes();
-        FakeNetwork.MessageFilter filter = (sender, receiver, lane, message) ->
-                receiver <= servers.get(0).getId()
+        FakeNetwork.MessageFilter filter =
+                (sender, receiver, lane, message) -> receiver <= servers.get(0).getId()
                         || !message.getVolume().getRestoreRequest().hasRestore();
         cluster.getNetwork().addFilter(filter);
         simulation.getScheduler().schedule(12_000, () -> cluster.getNetwork().removeFilter(filter));
@@ -494,8 +495,8 @@ class VolumeMarkerTest {
     void serverThatRestartsAfterStoringAnUnmarkedRestoreJoinsIt() {
         restoreUnmarkedVolumes();
         SimulatedNode restarted = servers.get(0);
-        FakeNetwork.MessageFilter filter = (sender, receiver, lane, message) ->
-                receiver != servers.get(2).getId()
+        FakeNetwork.MessageFilter filter =
+                (sender, receiver, lane, message) -> receiver != servers.get(2).getId()
                         || !message.getVolume().getRestoreRequest().hasRestore();
         cluster.getNetwork().addFilter(filter);
         simulation.getScheduler().schedule(1_500, () -> {

@@ -94,7 +94,11 @@ final class CommandValidator {
                 problems.checkRange(
                         "duration_ms", command.getDomainMaintenance().getDurationMs(), 0, MAX_MAINTENANCE_MS);
             }
-            case RESTORE_VOLUMES -> problems.checkCondition(command.getRestoreVolumes().getUnmarked() || !command.getRestoreVolumes().getAcceptDataLoss(), "accept_data_loss needs unmarked");
+            case RESTORE_VOLUMES ->
+                problems.checkCondition(
+                        command.getRestoreVolumes().getUnmarked()
+                                || !command.getRestoreVolumes().getAcceptDataLoss(),
+                        "accept_data_loss needs unmarked");
             case START_SCRUB, FINALIZE_UPGRADE, RESUME_HISTORY -> {}
             case ADD_SHARDS ->
                 problems.checkRange("count", command.getAddShards().getCount(), 1, MAX_NEW_SHARD_COUNT);

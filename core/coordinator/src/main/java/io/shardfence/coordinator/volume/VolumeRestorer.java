@@ -134,8 +134,9 @@ public final class VolumeRestorer {
 
     private Optional<String> checkUnmarkedVolumes() {
         return findUnmarkedGaps(this::isAdmitted)
-                .map(gaps -> "no majority of the replicas runs in " + gaps
-                        + "; start those nodes, and repeat the command. If a shard's volumes are lost, add --accept-data-loss");
+                .map(
+                        gaps -> "no majority of the replicas runs in " + gaps
+                                + "; start those nodes, and repeat the command. If a shard's volumes are lost, add --accept-data-loss");
     }
 
     /** An unmarked node that misses the restore stays in the parent history, where a majority of a shard would go on serving. */

@@ -232,7 +232,8 @@ public final class MarkerKeeper {
         } else if (VolumeRestores.isRestoredFrom(history.getHistory(), own)) {
             recoverRestoredDisk(own);
         } else if (own.hasRestore() && own.getWindowId() == 0) {
-            // A coordinator may already count this acceptance, which is the only way into that history for an unmarked node.
+            // A coordinator may already count this acceptance, which is the only way into that history for an unmarked
+            // node.
             acceptTimeMs = env.scheduler().getNowMs();
             startReplicas();
         } else {
