@@ -11,9 +11,9 @@ import io.shardfence.api.backup.ClusterExport.Selection;
 import io.shardfence.api.backup.EntryCheck;
 import io.shardfence.api.backup.SnapshotDownload;
 import io.shardfence.api.data.ShardfenceClient;
-import io.shardfence.api.local.LocalCluster;
 import io.shardfence.api.local.LocalClusterOptions;
 import io.shardfence.api.salvage.CheckedReplicaReader;
+import io.shardfence.cli.fixture.DiskCopies;
 import io.shardfence.cli.fixture.TestCluster;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.wire.SalvageRows;
@@ -25,7 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
-import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -45,16 +45,23 @@ class RollbackDuringCommandTest {
     @TempDir
     Path directory;
 
+    private DiskCopies disks;
+
+    @BeforeEach
+    void createDiskCopies() {
+        disks = new DiskCopies(cluster, directory.resolve("disks"));
+    }
+
     @Test
     void writesAreConfirmedAfterARestartButNotAfterARollback() throws Exception {
         try (ShardfenceClient client = connectClient()) {
             EntryCheck check = new EntryCheck(client);
             writeRows(client, "early");
-            saveDisks();
+            disks.saveDisks();
             check.run();
             writeRows(client, "late");
 
-            restoreDisks();
+            disks.restoreDisks();
             // The logs reach the lost indexes again.
             for (int round = 0; round < 3; round++) {
                 writeRows(client, "new");
@@ -69,14 +76,14 @@ class RollbackDuringCommandTest {
         Map<Boolean, List<String>> keysByHalf = TestRows.createRows(5_000).keySet().stream()
                 .collect(Collectors.partitioningBy(key -> Positions.hashKey(key.getBytes(UTF_8)) >= 0));
         TestRows.writeRows(cluster, keysByHalf.get(true).stream().collect(Collectors.toMap(key -> key, key -> "kept")));
-        saveDisks();
+        disks.saveDisks();
         TestRows.writeRows(cluster, Map.of(keysByHalf.get(false).get(0), "lost"));
         AtomicBoolean isRestored = new AtomicBoolean();
 
         try (ShardfenceClient client = connectClient()) {
             assertThatThrownBy(() -> new ClusterExport(client, 2, TIMEOUT).readRows(ALL_ROWS, (key, value) -> {
                         if (!isRestored.getAndSet(true)) {
-                            assertThatCode(this::restoreDisks).doesNotThrowAnyException();
+                            assertThatCode(disks::restoreDisks).doesNotThrowAnyException();
                         }
                     }))
                     .hasMessageContaining("no longer contains an entry");
@@ -85,7 +92,7 @@ class RollbackDuringCommandTest {
 
     @Test
     void salvageFailsOnceTheReplicaHasAnotherEntryAtItsIndex() throws Exception {
-        saveDisks();
+        disks.saveDisks();
         Topology topology = cluster.getAdmin().getTopology();
         try (ShardfenceClient client = connectClient()) {
             CheckedReplicaReader reader = new CheckedReplicaReader(request ->
@@ -93,7 +100,7 @@ class RollbackDuringCommandTest {
             writeRows(client, "lost");
             reader.readPage(SalvageRows.getDefaultInstance()).join();
 
-            restoreDisks();
+            disks.restoreDisks();
             for (int round = 0; round < 3; round++) {
                 writeRows(client, "new");
             }
@@ -126,14 +133,14 @@ class RollbackDuringCommandTest {
     @Test
     void snapshotOfLostWritesGetsNoFile() throws IOException {
         cluster.runJson(0, "stop");
-        saveDisks();
+        disks.saveDisks();
         Path output = directory.resolve("snapshots/0.snapshot");
         try (ShardfenceClient client = connectClient()) {
             writeRows(client, "lost");
             EntryCheck check = new EntryCheck(client);
 
             assertThatThrownBy(() -> SnapshotDownload.downloadSnapshot(client, 0, output, () -> {
-                        assertThatCode(this::restoreDisks).doesNotThrowAnyException();
+                        assertThatCode(disks::restoreDisks).doesNotThrowAnyException();
                         check.run();
                     }))
                     .hasMessageContaining("no longer contains an entry");
@@ -144,7 +151,7 @@ class RollbackDuringCommandTest {
     @Test
     void verifyRefusesTheSnapshotsOfTwoUsesOfAStopId() throws IOException {
         Path snapshots = directory.resolve("snapshots");
-        saveDisks();
+        disks.saveDisks();
         cluster.runJson(0, "stop", "--id=tonight");
         for (int shard = 0; shard < 2; shard++) {
             cluster.runJson(0, "snapshot", "--shard=" + shard, "--output=" + snapshots.resolve(shard + ".snapshot"));
@@ -154,7 +161,7 @@ class RollbackDuringCommandTest {
                         .asText())
                 .isEqualTo(cluster.getAdmin().getStatus().getHistoryId());
 
-        restoreDisks();
+        disks.restoreDisks();
         cluster.runJson(0, "stop", "--id=tonight");
         cluster.runJson(0, "snapshot", "--shard=0", "--output=" + snapshots.resolve("0.snapshot"));
 
@@ -172,19 +179,5 @@ class RollbackDuringCommandTest {
         for (int index = 0; index < 20; index++) {
             client.set(("key" + index).getBytes(UTF_8), value.getBytes(UTF_8)).join();
         }
-    }
-
-    private void saveDisks() throws IOException {
-        cluster.getLocalCluster().killNodes();
-        PathUtils.copyDirectory(cluster.getDirectory().resolve("data"), directory.resolve("data"));
-        LocalCluster.startCluster(cluster.getDirectory(), OPTIONS);
-    }
-
-    private void restoreDisks() throws IOException {
-        cluster.getLocalCluster().killNodes();
-        PathUtils.deleteDirectory(cluster.getDirectory().resolve("data"));
-        PathUtils.copyDirectory(
-                directory.resolve("data"), cluster.getDirectory().resolve("data"));
-        LocalCluster.startCluster(cluster.getDirectory(), OPTIONS);
     }
 }

@@ -1,6 +1,8 @@
 package io.shardfence.api.backup;
 
 import io.shardfence.api.data.ShardfenceClient;
+import io.shardfence.protocol.wire.AppliedEntry;
+import io.shardfence.protocol.wire.CheckEntries;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -21,8 +23,12 @@ public final class EntryCheck implements FinalCheck {
     /** Must follow the last result. Throws {@code retryable} unless every shard that has answered confirms its entries. */
     @Override
     public void run() throws InterruptedException {
+        Map<Integer, CheckEntries.Builder> checks = new TreeMap<>();
+        for (AppliedEntry entry : client.listObservedEntries()) {
+            checks.computeIfAbsent(entry.getShard(), shard -> CheckEntries.newBuilder()).addEntries(entry.getId());
+        }
         Map<Integer, CompletableFuture<Boolean>> replies = new TreeMap<>();
-        client.createEntryChecks().forEach((shard, check) -> replies.put(shard, client.checkEntries(shard, check)));
+        checks.forEach((shard, check) -> replies.put(shard, client.checkEntries(shard, check.build())));
         for (Map.Entry<Integer, CompletableFuture<Boolean>> reply : replies.entrySet()) {
             if (!Failures.awaitResult(
                     reply.getValue(),

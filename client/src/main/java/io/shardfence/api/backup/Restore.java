@@ -101,16 +101,21 @@ public final class Restore {
             requireLaterStep(beginRestore(token, stage));
             token = getNextToken(token);
         }
-        try (ShardfenceClient loader = client.connectForRestore(token)) {
+        requireLaterStep(finishRestore(loadRows(client, token, stage)));
+        return resuming ? Result.RESUMED : Result.RESTORED;
+    }
+
+    /** Returns the token for the finish command. */
+    private long loadRows(ShardfenceClient client, long token, RestoreStage stage)
+            throws IOException, InterruptedException {
+        return FencedWrites.writeAndConfirm(admin, client, token, loader -> {
             if (stage == RestoreStage.RESTORE_STAGE_LOADING) {
                 backup.loadRows(loader, token);
             } else {
                 backup.writeMissingRows(loader);
                 KeyCounter.requireNoOtherRows(loader, backup.getRowCount());
             }
-        }
-        requireLaterStep(finishRestore(token));
-        return resuming ? Result.RESUMED : Result.RESTORED;
+        });
     }
 
     static boolean isIdRecorded(AdminClient admin, String id) {

@@ -13,9 +13,7 @@ import io.shardfence.protocol.wire.RestoreRecord;
 import io.shardfence.protocol.wire.RestoreStage;
 import java.io.IOException;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 
 /** The ways to give up a restore. None makes a row of the backup read as not found, unless the operator accepts that. See journal/bugs/abandoned-restore.md. */
 public final class UnfinishedRestore {
@@ -49,30 +47,13 @@ public final class UnfinishedRestore {
                 throw Failures.createRejected(
                         "release 0.5.0 or an earlier one began this restore, so the cluster may also hold rows of users; resume it, or run `shardfence restore --abandon --accept-data-loss`");
             }
-            version = replaceToken(admin, latest);
+            version = FencedWrites.replaceToken(admin, latest, version);
             // At the stage CHECKING no row is loaded, and any row is a user's.
             if (latest.getStage() == RestoreStage.RESTORE_STAGE_LOADING) {
-                try (ShardfenceClient deleter = client.connectForRestore(version)) {
-                    deleteRows(deleter);
-                }
+                version = FencedWrites.writeAndConfirm(admin, client, version, UnfinishedRestore::deleteRows);
             }
         }
         return endRestore(admin, id, version, AbandonMode.ABANDON_MODE_DISCARDED);
-    }
-
-    /** Returns the new token, once every shard refuses the loads of earlier runs. */
-    private static long replaceToken(AdminClient admin, RestoreRecord latest) {
-        int skippedVersionCount = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
-        Command.Builder begin = Command.newBuilder().setId("discard-" + UUID.randomUUID());
-        begin.getBeginRestoreBuilder()
-                .setBackup(latest.getBackup())
-                .setSource(latest.getSource())
-                .setStage(latest.getStage())
-                .setRestoreId(latest.getRestoreId())
-                .setExpectedVersion(latest.getVersion())
-                .setSkippedVersionCount(skippedVersionCount);
-        Failures.requireOk(admin.executeCommand(begin.build()).getOutcome());
-        return latest.getVersion() + 1 + skippedVersionCount;
     }
 
     private static void deleteRows(ShardfenceClient deleter) throws IOException, InterruptedException {

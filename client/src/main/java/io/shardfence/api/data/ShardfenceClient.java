@@ -11,6 +11,7 @@ import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.AppliedEntry;
 import io.shardfence.protocol.wire.BackupQuery;
 import io.shardfence.protocol.wire.CheckEntries;
 import io.shardfence.protocol.wire.ChunkRange;
@@ -35,7 +36,6 @@ import io.shardfence.transport.EventLoopRuntime;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -241,9 +241,9 @@ public final class ShardfenceClient implements AutoCloseable {
         runtime.execute(() -> client.observeEntries(observedEntries));
     }
 
-    /** Returns the query for the recorded entries of each shard. See {@link #observeEntries}. */
-    public Map<Integer, CheckEntries> createEntryChecks() {
-        return runtime.callOnEventLoop(observedEntries::createChecks);
+    /** Returns the last recorded entry of each leadership of each shard. See {@link #observeEntries}. */
+    public List<AppliedEntry> listObservedEntries() {
+        return runtime.callOnEventLoop(observedEntries::listEntries);
     }
 
     /** Completes with whether the log of {@code shard} contains the entries of {@code check}, read linearizably. */

@@ -1,8 +1,10 @@
 package io.shardfence.routing;
 
 import io.shardfence.protocol.wire.AppliedEntry;
-import io.shardfence.protocol.wire.CheckEntries;
 import io.shardfence.protocol.wire.Envelope;
+import io.shardfence.protocol.wire.ShardEntryId;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -16,19 +18,18 @@ public final class ObservedEntries {
 
     void recordReply(Envelope message) {
         recordEntry(message.getShardQueryReply().getAppliedEntry());
+        message.getShardQueryReply().getBackup().getProgress().getAppliedEntriesList().forEach(this::recordEntry);
         message.getDataReply().getResultsList().forEach(result -> recordEntry(result.getAppliedEntry()));
     }
 
-    /** Returns, for each shard that has answered, the query for its entries. */
-    public Map<Integer, CheckEntries> createChecks() {
-        Map<Integer, CheckEntries> checks = new TreeMap<>();
-        indexesByShard.forEach((shard, indexes) -> {
-            CheckEntries.Builder check = CheckEntries.newBuilder();
-            indexes.forEach((leadershipId, index) ->
-                    check.addEntriesBuilder().setLeadershipId(leadershipId).setIndex(index));
-            checks.put(shard, check.build());
-        });
-        return checks;
+    /** Returns the last entry of each leadership of each shard. */
+    public List<AppliedEntry> listEntries() {
+        List<AppliedEntry> entries = new ArrayList<>();
+        indexesByShard.forEach((shard, indexes) -> indexes.forEach((leadershipId, index) -> entries.add(AppliedEntry.newBuilder()
+                .setShard(shard)
+                .setId(ShardEntryId.newBuilder().setLeadershipId(leadershipId).setIndex(index))
+                .build())));
+        return entries;
     }
 
     private void recordEntry(AppliedEntry entry) {

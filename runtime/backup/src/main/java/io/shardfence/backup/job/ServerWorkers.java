@@ -90,6 +90,7 @@ public final class ServerWorkers implements BackupWorkers {
             RowCounter counter = new RowCounter();
             try (ShardfenceClient client =
                     ShardfenceClient.connectForRestore(clusterFile, topology, WRITE_TIMEOUT, slice.getRestoreToken())) {
+                client.observeEntries();
                 RowLoader.replaceRows(
                         client,
                         loader -> reader.readSlice(slice.getSliceIndex(), slice.getSlicesPerPart(), (key, value) -> {
@@ -100,8 +101,8 @@ public final class ServerWorkers implements BackupWorkers {
                                 reporter.accept(WorkProgress.newBuilder().setByteCount(counter.getByteCount()));
                             }
                         }));
+                return WorkProgress.newBuilder().setRowCount(counter.getRowCount()).setByteCount(counter.getByteCount()).addAllAppliedEntries(client.listObservedEntries());
             }
-            return WorkProgress.newBuilder().setRowCount(counter.getRowCount()).setByteCount(counter.getByteCount());
         });
     }
 
