@@ -12,6 +12,11 @@ import io.shardfence.cli.fixture.HttpResult;
 import io.shardfence.cli.fixture.TestCluster;
 import io.shardfence.config.ClusterFile;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -108,6 +113,44 @@ class RepositoryLocationTest {
                         .expectExitCode(3)
                         .err())
                 .contains("server-1", "allowed_repositories");
+    }
+
+    @Test
+    void invalidClusterFileDoesNotLiftTheAllowedRepositories() throws IOException {
+        cluster.restartWithCredentials();
+        Path clusterFile = cluster.getLocalCluster().getClusterFilePath();
+        String unrestrictedOption =
+                "--cluster=" + Files.copy(clusterFile, clusterFile.resolveSibling("unrestricted.yaml"));
+        String option = "--repository=" + directory.resolve("other");
+        Files.writeString(clusterFile, "\nallowed_repositories: ['/mnt/backups']\n", StandardOpenOption.APPEND);
+        Cli.runCommand("backup", option, "--unencrypted", unrestrictedOption).expectExitCode(3);
+
+        Files.writeString(clusterFile, "misspelled_key: 1\n", StandardOpenOption.APPEND);
+
+        assertThat(Cli.runCommand("backup", option, unrestrictedOption)
+                        .expectExitCode(75)
+                        .err())
+                .contains("server-1", "misspelled_key");
+    }
+
+    @Test
+    void routeRefusesEveryRepositoryWhileTheClusterFileIsInvalid() throws Exception {
+        Path clusterFile = cluster.getLocalCluster().getClusterFilePath();
+        String original = Files.readString(clusterFile);
+        Files.writeString(clusterFile, original + "\nallowed_repositories: ['" + directory + "']\n");
+        cluster.getLocalCluster().killNodes();
+        LocalCluster.startCluster(cluster.getDirectory(), LocalClusterOptions.DEFAULT);
+        Path repository = directory.resolve("former");
+        cluster.runJson(0, "backup", "--repository=" + repository);
+        // The fixture's requests read the cluster file.
+        HttpRequest request = HttpRequest.newBuilder(URI.create("http://" + cluster.getFirstServer().getHttpAddress() + "/v1/backups/list"))
+                .POST(BodyPublishers.ofString("{\"id\":\"list\",\"timeout_ms\":120000,\"repository\":\"" + repository + "\"}"))
+                .build();
+
+        Files.writeString(clusterFile, original + "\nallowed_repositories: ['/mnt/backups'\n");
+
+        assertThat(HttpClient.newHttpClient().send(request, BodyHandlers.ofString()).body())
+                .contains("cannot check allowed_repositories");
     }
 
     @Test

@@ -70,11 +70,16 @@ public record ClusterFile(
     /** Reads {@link #path} again. Returns this if that file is now missing, invalid, or of another cluster. */
     public ClusterFile reloadFile() {
         try {
-            ClusterFile current = load(path);
-            return current.clusterId.equals(clusterId) ? current : this;
+            return readCurrentFile();
         } catch (ConfigException e) {
             return this;
         }
+    }
+
+    /** As {@link #reloadFile}, but throws a {@link ConfigException} if the file is missing or invalid. */
+    public ClusterFile readCurrentFile() {
+        ClusterFile current = load(path);
+        return current.clusterId.equals(clusterId) ? current : this;
     }
 
     /** Replaces the file at {@link #path} atomically, and returns this. */

@@ -9,6 +9,7 @@ import io.shardfence.backup.repository.Catalog;
 import io.shardfence.backup.repository.PartWriter;
 import io.shardfence.backup.repository.Repository;
 import io.shardfence.config.ClusterFile;
+import io.shardfence.config.ConfigException;
 import io.shardfence.protocol.env.BackupWorkers;
 import io.shardfence.protocol.env.BackupWorkers.CutSource;
 import io.shardfence.protocol.env.Scheduler;
@@ -150,9 +151,12 @@ public final class ServerWorkers implements BackupWorkers {
     private Optional<WorkProgress.Builder> findRefusal(RepositoryAccess access) {
         try {
             return clusterFile
-                    .reloadFile()
+                    .readCurrentFile()
                     .findRepositoryRefusal(access.getLocation(), access.getS3Endpoint())
                     .map(reason -> WorkProgress.newBuilder().setFailure(reason).setRejected(true));
+        } catch (ConfigException e) {
+            // This is no rejection, so that one server's invalid file leaves the work to the other replicas.
+            return Optional.of(WorkProgress.newBuilder().setFailure("cannot check allowed_repositories: " + e.getMessage()));
         } catch (InvalidPathException e) {
             return Optional.of(createFailure(e));
         }

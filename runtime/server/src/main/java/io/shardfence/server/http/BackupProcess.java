@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shardfence.config.AllowedRepositories;
 import io.shardfence.config.ClusterFile;
+import io.shardfence.config.ConfigException;
 import io.shardfence.httpapi.BackupOperation;
 import io.shardfence.httpapi.HttpApi;
 import io.shardfence.httpapi.InvalidInputException;
@@ -83,7 +84,7 @@ record BackupProcess(
         if (nodeError != null) {
             return Response.createError(OutcomeStatus.OUTCOME_STATUS_REJECTED, nodeError);
         }
-        Optional<String> refusal = repository.flatMap(location -> findRefusal(clusterFile.reloadFile(), location));
+        Optional<String> refusal = repository.flatMap(location -> findRefusal(clusterFile, location));
         if (refusal.isPresent()) {
             return Response.createError(OutcomeStatus.OUTCOME_STATUS_REJECTED, refusal.get());
         }
@@ -120,7 +121,13 @@ record BackupProcess(
     }
 
     /** Without credentials every local user can send a request, and would use the location as the node's user. */
-    private static Optional<String> findRefusal(ClusterFile clusterFile, String location) {
+    private static Optional<String> findRefusal(ClusterFile initialFile, String location) {
+        ClusterFile clusterFile;
+        try {
+            clusterFile = initialFile.readCurrentFile();
+        } catch (ConfigException e) {
+            return Optional.of("cannot check allowed_repositories: " + e.getMessage());
+        }
         return clusterFile.allowedRepositories() == null && clusterFile.credentialsDirectory() == null
                 ? Optional.of(
                         "a cluster without credentials uses a repository over HTTP only if it is within allowed_repositories in the cluster file; add "
