@@ -7,6 +7,7 @@ import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.api.local.LocalCluster;
 import io.shardfence.api.local.LocalClusterOptions;
 import io.shardfence.cli.fixture.Cli;
+import io.shardfence.cli.fixture.DiskCopies;
 import io.shardfence.cli.fixture.TestCluster;
 import io.shardfence.protocol.Positions;
 import java.io.IOException;
@@ -22,7 +23,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A full pipe blocks the export, and a dead server the import, so that both still run when the cluster is replaced. */
 @Timeout(600)
@@ -38,20 +39,30 @@ class ReplacedClusterTest {
 
     private final List<Process> processes = new ArrayList<>();
 
+    enum Replacement {
+        RECREATED,
+        /** Every disk returns to a copy without a marker, which keeps the history id. */
+        ROLLED_BACK,
+        RESTORED_VOLUMES,
+        RECOVERED_COORDINATORS
+    }
+
     @AfterEach
     void killCommands() {
         processes.forEach(Process::destroyForcibly);
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void exportAndImportExitWith75(boolean restoresVolumes) throws Exception {
-        Path data = cluster.getDirectory().resolve("data");
-        cluster.runJson(0, "stop", "--id", "volumes");
-        cluster.getLocalCluster().killNodes();
-        PathUtils.copyDirectory(data, directory.resolve("volumes"));
-        LocalCluster.startCluster(cluster.getDirectory(), OPTIONS);
-        cluster.runJson(0, "start", "--stop-id", "volumes");
+    @EnumSource
+    void exportAndImportExitWith75(Replacement replacement) throws Exception {
+        DiskCopies disks = new DiskCopies(cluster, directory.resolve("volumes"));
+        if (replacement == Replacement.RESTORED_VOLUMES) {
+            cluster.runJson(0, "stop", "--id", "volumes", "--volume-snapshots");
+            disks.saveDisks();
+            cluster.runJson(0, "recover", "--resume-history");
+        } else {
+            disks.saveDisks();
+        }
         TestRows.writeRows(cluster, TestRows.createRows(10_000));
 
         Path executable = Cli.writeExecutable(directory.resolve("bin"));
@@ -60,19 +71,42 @@ class ReplacedClusterTest {
         cluster.killNode(cluster.getAdmin().getShards().getShards(1).getLeader());
         Process importer = startImport(executable);
         signalCommands("STOP");
-        cluster.getLocalCluster().killNodes();
-        PathUtils.deleteDirectory(data);
-        if (restoresVolumes) {
-            PathUtils.copyDirectory(directory.resolve("volumes"), data);
-        } else {
-            Files.createFile(cluster.getDirectory().resolve("bootstrap-pending"));
-        }
-        LocalCluster.startCluster(cluster.getDirectory(), OPTIONS);
+        replaceCluster(replacement, disks);
         signalCommands("CONT");
 
         export.getInputStream().transferTo(OutputStream.nullOutputStream());
         assertThat(export.waitFor()).isEqualTo(75);
         assertThat(importer.waitFor()).isEqualTo(75);
+        for (String command : List.of("export", "import")) {
+            assertThat(cluster.readLog(command))
+                    .as(command)
+                    .contains(
+                            replacement == Replacement.ROLLED_BACK
+                                    ? "no longer contains an entry"
+                                    : "created again, restored or recovered");
+        }
+    }
+
+    private void replaceCluster(Replacement replacement, DiskCopies disks) throws IOException {
+        switch (replacement) {
+            case RECREATED -> {
+                cluster.getLocalCluster().killNodes();
+                PathUtils.deleteDirectory(cluster.getDirectory().resolve("data"));
+                Files.createFile(cluster.getDirectory().resolve("bootstrap-pending"));
+                LocalCluster.startCluster(cluster.getDirectory(), OPTIONS);
+            }
+            case ROLLED_BACK -> disks.restoreDisks();
+            case RESTORED_VOLUMES -> {
+                disks.restoreDisks();
+                cluster.runJson(0, "restore", "--volumes");
+            }
+            case RECOVERED_COORDINATORS -> {
+                cluster.getLocalCluster().killNodes();
+                PathUtils.deleteDirectory(cluster.getDataDirectory("coordinator-1"));
+                List.of("coordinator-1", "server-1", "server-2").forEach(cluster.getLocalCluster()::startNode);
+                cluster.runJson(0, "recover", "--coordinators", "--timeout", "2m");
+            }
+        }
     }
 
     /** Returns once shard 0 has acknowledged a row, which the second write of its key proves. The last row waits for shard 1. */
