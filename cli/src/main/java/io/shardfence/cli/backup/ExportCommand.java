@@ -15,9 +15,9 @@ import io.shardfence.cli.support.ClusterCommand;
 import io.shardfence.cli.support.ExitCodes;
 import io.shardfence.cli.support.Text;
 import io.shardfence.coordinator.state.PositionRange;
-import io.shardfence.httpapi.Json;
 import io.shardfence.protocol.Positions;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
@@ -61,8 +61,16 @@ public final class ExportCommand extends ClusterCommand {
 
     private List<Integer> silentShards = List.of();
 
+    /** Standard output, if the rows go there. */
+    private @Nullable PrintWriter rowWriter;
+
     @Override
     public Integer call() throws Exception {
+        if (output.toString().equals("-")) {
+            // A result or an error on standard output would be taken for a row.
+            rowWriter = getOut();
+            exportSpec.commandLine().setOut(getErr());
+        }
         if (!repositoryOptions.isPresent()) {
             if (exportSpec.commandLine().getParseResult().hasMatchedOption("--key-file")) {
                 throw new IllegalArgumentException("--key-file needs --repository; the output is never encrypted");
@@ -95,9 +103,7 @@ public final class ExportCommand extends ClusterCommand {
         if (Stream.of(textKey, base64Key, range).filter(Objects::nonNull).count() > 1) {
             throw new IllegalArgumentException("give at most one of --key, --key-base64 and --range");
         } else if (textKey != null || base64Key != null) {
-            byte[] key = textKey != null
-                    ? textKey.getBytes(UTF_8)
-                    : Base64.getDecoder().decode(base64Key);
+            byte[] key = base64Key != null ? decodeKey(base64Key) : Objects.requireNonNull(textKey).getBytes(UTF_8);
             return new Selection(Positions.hashKey(key), Positions.hashKey(key), ByteString.copyFrom(key));
         }
         return PositionRange.parse(range == null ? "0%..100%" : range)
@@ -110,12 +116,19 @@ public final class ExportCommand extends ClusterCommand {
                         "--range must be " + PositionRange.SYNTAX + ", but is '" + range + "'"));
     }
 
+    private static byte[] decodeKey(String base64) {
+        try {
+            return Base64.getDecoder().decode(base64);
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException("--key-base64 must be Base64, but is '" + base64 + "'", e);
+        }
+    }
+
     private int writeRows(RowSource source) throws IOException, InterruptedException {
         RowCounter counter = new RowCounter();
         RowSource counted = writer -> source.readRows(counter.countBefore(writer));
-        boolean isStandardOutput = output.toString().equals("-");
-        if (isStandardOutput) {
-            RowOutput.printRows(counted, getOut());
+        if (rowWriter != null) {
+            RowOutput.printRows(counted, rowWriter);
         } else {
             RowOutput.replaceFile(counted, output);
         }
@@ -126,13 +139,9 @@ public final class ExportCommand extends ClusterCommand {
             printNotice("warning: the shards " + silentShards
                     + " did not list their chunks, so a second owner of the exported positions cannot be excluded");
         }
-        String text = "wrote " + (isStandardOutput ? "standard output" : Text.escapeUnprintable(output.toString()))
+        String text = "wrote " + (rowWriter != null ? "standard output" : Text.escapeUnprintable(output.toString()))
                 + ": " + BackupReports.formatCounts(counter);
-        if (isStandardOutput) {
-            getErr().println(isJson() ? Json.formatText(tree) : text);
-        } else {
-            printResult(tree, () -> text);
-        }
+        printResult(tree, () -> text);
         return ExitCodes.OK;
     }
 }

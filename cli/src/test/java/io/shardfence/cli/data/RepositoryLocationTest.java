@@ -143,7 +143,7 @@ class RepositoryLocationTest {
         Path repository = directory.resolve("former");
         cluster.runJson(0, "backup", "--repository=" + repository);
         // The fixture's requests read the cluster file.
-        HttpRequest request = HttpRequest.newBuilder(URI.create("http://" + cluster.getFirstServer().getHttpAddress() + "/v1/backups/list"))
+        HttpRequest request = HttpRequest.newBuilder(URI.create("http://" + cluster.getLocalCluster().getNode("server-1").getHttpAddress() + "/v1/backups/list"))
                 .POST(BodyPublishers.ofString("{\"id\":\"list\",\"timeout_ms\":120000,\"repository\":\"" + repository + "\"}"))
                 .build();
 
@@ -164,6 +164,10 @@ class RepositoryLocationTest {
 
         assertThat(result.out()).isEqualTo(Files.readString(file)).hasLineCount(2);
         assertThat(result.err()).contains("row_count");
+
+        CliResult failure = cluster.runCli("export", "--output=-", "--json", "--key-base64=*").expectExitCode(2);
+        assertThat(failure.out()).isEmpty();
+        assertThat(failure.err()).contains("\"invalid\"", "--key-base64");
     }
 
     private HttpResult postBackup(String id, Path repository) {
