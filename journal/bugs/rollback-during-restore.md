@@ -2,7 +2,7 @@
 
 - **Found by** a model that read `Restore` after the fix of [outlive-1](outlive-1.md), which covered `export`, `import`, `snapshot` and `salvage`. It reproduced the bug on real nodes.
 - **How it showed.** The disks of all nodes, or of one shard, returned to a copy that was taken after the fence. The command went on, lifted the fence and succeeded. The rows that it had loaded in between read as not found.
-  By reading, `restore --discard` likewise lifted the fence over rows whose deletes were lost. Release 0.6.2 has the same code for the restore.
+  Release 0.6.2 exited 0 with 58,729 of 150,000 rows. `restore --discard` likewise exited 0 and left 40,164 rows, whose deletes were lost.
 - **Cause.** The restore token proves that the fence is still that of this run. A copy from the middle of the run has the same token, and nothing checked the rows again.
 - **Fix.** `FencedWrites` runs the load and the discard. Its client records the log entry of each result, and a server reports those of its slice with the slice's completion.
   After the last write it replaces the token, as a resumed run does, and then `EntryCheck` asks every shard for those entries. A lost entry is exit 75. The fence stays, and the next run loads every row again.
@@ -19,4 +19,4 @@ A first attempt to reproduce it by suspending the process missed three times, be
 - **What remains.** One shard's disks that are rolled back after the check lose their rows, as they would after the command's exit.
 - **Cost.** For each run, one more command in the audit log, one status query, and one round trip to each shard. Each slice's last reply has about 25 bytes for each shard that it wrote to.
   More than 1,024 elections in one shard during a run now fail it.
-- **Tests.** `RollbackDuringRestoreTest`. Its three restores succeeded before the fix. The discard shares that code, and has no test with a rollback.
+- **Tests.** `RollbackDuringRestoreTest`. Its three restores succeeded before the fix. The discard shares that code. Its rollback was run once by a script, and exited 75.

@@ -103,7 +103,9 @@ public final class ExportCommand extends ClusterCommand {
         if (Stream.of(textKey, base64Key, range).filter(Objects::nonNull).count() > 1) {
             throw new IllegalArgumentException("give at most one of --key, --key-base64 and --range");
         } else if (textKey != null || base64Key != null) {
-            byte[] key = base64Key != null ? decodeKey(base64Key) : Objects.requireNonNull(textKey).getBytes(UTF_8);
+            byte[] key = base64Key != null
+                    ? decodeKey(base64Key)
+                    : Objects.requireNonNull(textKey).getBytes(UTF_8);
             return new Selection(Positions.hashKey(key), Positions.hashKey(key), ByteString.copyFrom(key));
         }
         return PositionRange.parse(range == null ? "0%..100%" : range)

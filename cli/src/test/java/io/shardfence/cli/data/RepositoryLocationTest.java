@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -116,7 +117,7 @@ class RepositoryLocationTest {
     }
 
     @Test
-    void invalidClusterFileDoesNotLiftTheAllowedRepositories() throws IOException {
+    void invalidClusterFileDoesNotLiftTheAllowedRepositories() throws Exception {
         cluster.restartWithCredentials();
         Path clusterFile = cluster.getLocalCluster().getClusterFilePath();
         String unrestrictedOption =
@@ -125,12 +126,11 @@ class RepositoryLocationTest {
         Files.writeString(clusterFile, "\nallowed_repositories: ['/mnt/backups']\n", StandardOpenOption.APPEND);
         Cli.runCommand("backup", option, "--unencrypted", unrestrictedOption).expectExitCode(3);
 
-        Files.writeString(clusterFile, "misspelled_key: 1\n", StandardOpenOption.APPEND);
+        CliResult result = callWithFileContent(
+                Files.readString(clusterFile) + "misspelled_key: 1\n",
+                () -> Cli.runCommand("backup", option, unrestrictedOption));
 
-        assertThat(Cli.runCommand("backup", option, unrestrictedOption)
-                        .expectExitCode(75)
-                        .err())
-                .contains("server-1", "misspelled_key");
+        assertThat(result.expectExitCode(75).err()).contains("server-1", "misspelled_key");
     }
 
     @Test
@@ -143,14 +143,19 @@ class RepositoryLocationTest {
         Path repository = directory.resolve("former");
         cluster.runJson(0, "backup", "--repository=" + repository);
         // The fixture's requests read the cluster file.
-        HttpRequest request = HttpRequest.newBuilder(URI.create("http://" + cluster.getLocalCluster().getNode("server-1").getHttpAddress() + "/v1/backups/list"))
-                .POST(BodyPublishers.ofString("{\"id\":\"list\",\"timeout_ms\":120000,\"repository\":\"" + repository + "\"}"))
+        HttpRequest request = HttpRequest.newBuilder(URI.create("http://"
+                        + cluster.getLocalCluster().getNode("server-1").getHttpAddress() + "/v1/backups/list"))
+                .POST(BodyPublishers.ofString(
+                        "{\"id\":\"list\",\"timeout_ms\":120000,\"repository\":\"" + repository + "\"}"))
                 .build();
 
-        Files.writeString(clusterFile, original + "\nallowed_repositories: ['/mnt/backups'\n");
+        String response = callWithFileContent(
+                original + "\nallowed_repositories: ['/mnt/backups'\n",
+                () -> HttpClient.newHttpClient()
+                        .send(request, BodyHandlers.ofString())
+                        .body());
 
-        assertThat(HttpClient.newHttpClient().send(request, BodyHandlers.ofString()).body())
-                .contains("cannot check allowed_repositories");
+        assertThat(response).contains("cannot check allowed_repositories");
     }
 
     @Test
@@ -165,9 +170,22 @@ class RepositoryLocationTest {
         assertThat(result.out()).isEqualTo(Files.readString(file)).hasLineCount(2);
         assertThat(result.err()).contains("row_count");
 
-        CliResult failure = cluster.runCli("export", "--output=-", "--json", "--key-base64=*").expectExitCode(2);
+        CliResult failure = cluster.runCli("export", "--output=-", "--json", "--key-base64=*")
+                .expectExitCode(2);
         assertThat(failure.out()).isEmpty();
         assertThat(failure.err()).contains("\"invalid\"", "--key-base64");
+    }
+
+    /** Restores the cluster file afterwards, because the fixture needs it to stop the nodes. */
+    private <T> T callWithFileContent(String content, Callable<T> action) throws Exception {
+        Path clusterFile = cluster.getLocalCluster().getClusterFilePath();
+        String original = Files.readString(clusterFile);
+        Files.writeString(clusterFile, content);
+        try {
+            return action.call();
+        } finally {
+            Files.writeString(clusterFile, original);
+        }
     }
 
     private HttpResult postBackup(String id, Path repository) {

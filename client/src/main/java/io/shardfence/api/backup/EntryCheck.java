@@ -25,7 +25,8 @@ public final class EntryCheck implements FinalCheck {
     public void run() throws InterruptedException {
         Map<Integer, CheckEntries.Builder> checks = new TreeMap<>();
         for (AppliedEntry entry : client.listObservedEntries()) {
-            checks.computeIfAbsent(entry.getShard(), shard -> CheckEntries.newBuilder()).addEntries(entry.getId());
+            checks.computeIfAbsent(entry.getShard(), shard -> CheckEntries.newBuilder())
+                    .addEntries(entry.getId());
         }
         Map<Integer, CompletableFuture<Boolean>> replies = new TreeMap<>();
         checks.forEach((shard, check) -> replies.put(shard, client.checkEntries(shard, check.build())));

@@ -18,17 +18,24 @@ public final class ObservedEntries {
 
     void recordReply(Envelope message) {
         recordEntry(message.getShardQueryReply().getAppliedEntry());
-        message.getShardQueryReply().getBackup().getProgress().getAppliedEntriesList().forEach(this::recordEntry);
+        message.getShardQueryReply()
+                .getBackup()
+                .getProgress()
+                .getAppliedEntriesList()
+                .forEach(this::recordEntry);
         message.getDataReply().getResultsList().forEach(result -> recordEntry(result.getAppliedEntry()));
     }
 
     /** Returns the last entry of each leadership of each shard. */
     public List<AppliedEntry> listEntries() {
         List<AppliedEntry> entries = new ArrayList<>();
-        indexesByShard.forEach((shard, indexes) -> indexes.forEach((leadershipId, index) -> entries.add(AppliedEntry.newBuilder()
-                .setShard(shard)
-                .setId(ShardEntryId.newBuilder().setLeadershipId(leadershipId).setIndex(index))
-                .build())));
+        indexesByShard.forEach((shard, indexes) ->
+                indexes.forEach((leadershipId, index) -> entries.add(AppliedEntry.newBuilder()
+                        .setShard(shard)
+                        .setId(ShardEntryId.newBuilder()
+                                .setLeadershipId(leadershipId)
+                                .setIndex(index))
+                        .build())));
         return entries;
     }
 

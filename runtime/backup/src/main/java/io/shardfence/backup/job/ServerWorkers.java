@@ -102,7 +102,10 @@ public final class ServerWorkers implements BackupWorkers {
                                 reporter.accept(WorkProgress.newBuilder().setByteCount(counter.getByteCount()));
                             }
                         }));
-                return WorkProgress.newBuilder().setRowCount(counter.getRowCount()).setByteCount(counter.getByteCount()).addAllAppliedEntries(client.listObservedEntries());
+                return WorkProgress.newBuilder()
+                        .setRowCount(counter.getRowCount())
+                        .setByteCount(counter.getByteCount())
+                        .addAllAppliedEntries(client.listObservedEntries());
             }
         });
     }
@@ -156,7 +159,8 @@ public final class ServerWorkers implements BackupWorkers {
                     .map(reason -> WorkProgress.newBuilder().setFailure(reason).setRejected(true));
         } catch (ConfigException e) {
             // This is no rejection, so that one server's invalid file leaves the work to the other replicas.
-            return Optional.of(WorkProgress.newBuilder().setFailure("cannot check allowed_repositories: " + e.getMessage()));
+            return Optional.of(
+                    WorkProgress.newBuilder().setFailure("cannot check allowed_repositories: " + e.getMessage()));
         } catch (InvalidPathException e) {
             return Optional.of(createFailure(e));
         }
