@@ -107,7 +107,8 @@ public final class SalvageCommand extends ClusterCommand {
 
     /**
      * Returns a status under the hold, which outlives this process so that all shards' files follow one map. No move commits
-     * once it is placed, so its drain, which an unavailable shard blocks, need not end.
+     * once it is placed, so its drain, which an unavailable shard blocks, need not end. Coordinators that have logged a rollback
+     * reject the hold, and commit no move until a recovery, which changes the map version.
      */
     private StatusReply placeHold(AdminClient admin) {
         String stopId = CommandIds.generateId(HOLD_NAME);
@@ -115,22 +116,29 @@ public final class SalvageCommand extends ClusterCommand {
                 .setHold(HOLD_NAME)
                 .setReason("shardfence salvage")
                 .build();
-        printNotice("a hold keeps chunks from moving; after the last shard, release it with: "
-                + formatCommand("start --hold " + HOLD_NAME));
         long startNs = System.nanoTime();
         StatusReply status = admin.getStatus();
-        while (status.getHoldsList().stream().noneMatch(hold -> hold.getName().equals(HOLD_NAME))) {
+        if (!hasLoggedRollback(status)) {
+            printNotice("a hold keeps chunks from moving; after the last shard, release it with: "
+                    + formatCommand("start --hold " + HOLD_NAME));
+        }
+        while (!hasLoggedRollback(status)
+                && status.getHoldsList().stream().noneMatch(hold -> hold.getName().equals(HOLD_NAME))) {
             if (System.nanoTime() - startNs > getTimeout().toNanos()) {
                 throw Failures.createRetryable("stop " + stopId + " was not recorded within --timeout");
             }
             Duration timeout = DRAIN_TIMEOUT.plusMillis(status.getSettings().getStopGraceMs());
             Outcome outcome = admin.withTimeout(timeout).stop(stopId, stop).getOutcome();
-            if (outcome.getStatus() != OutcomeStatus.OUTCOME_STATUS_RETRYABLE) {
+            status = admin.getStatus();
+            if (outcome.getStatus() != OutcomeStatus.OUTCOME_STATUS_RETRYABLE && !hasLoggedRollback(status)) {
                 Failures.requireOk(outcome);
             }
-            status = admin.getStatus();
         }
         return status;
+    }
+
+    private static boolean hasLoggedRollback(StatusReply status) {
+        return status.getIdleReason().equals(ClusterState.ROLLBACK_REASON);
     }
 
     private static void requireSameMap(AdminClient admin, StatusReply status) {
@@ -159,8 +167,7 @@ public final class SalvageCommand extends ClusterCommand {
 
     private List<PositionRange> listRanges(AdminClient admin, StatusReply status, SalvageSources sources) {
         // The coordinators log a rollback only once a shard's leader has reported to them.
-        boolean isRolledBack = status.getIdleReason().equals(ClusterState.ROLLBACK_REASON)
-                || sources.getMapVersion() > status.getMapVersion();
+        boolean isRolledBack = hasLoggedRollback(status) || sources.getMapVersion() > status.getMapVersion();
         if (sources.listReaders().isEmpty()) {
             if (isRolledBack || isForming(admin)) {
                 warnings.add(
