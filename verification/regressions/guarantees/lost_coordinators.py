@@ -2,13 +2,12 @@
 
 import shutil
 import signal
-import threading
-from concurrent.futures import ThreadPoolExecutor
 
 from regressions.cluster import Cluster
 from regressions.verdicts import check_promise, require_setup, wait_until
+from regressions.write_load import WriteLoad
 
-KEY_COUNT = 500
+MIN_ROW_COUNT = 500
 # The first word is the fault of all coordinators, and the second that of the recovery.
 ROUNDS = [
     ("empty", "none"),
@@ -21,29 +20,15 @@ ROUNDS = [
 
 def run_case(cluster: Cluster) -> None:
     cluster.start_cluster("--coordinators 3 --servers 4 --shards 4 --chunks 4096")
-    acknowledged = dict.fromkeys((f"key:{index}" for index in range(KEY_COUNT)), 0)
-    finished = threading.Event()
-    with ThreadPoolExecutor() as executor:
-        writer = executor.submit(write_ascending_values, cluster, acknowledged, finished)
-        try:
-            wait_until(lambda: all(acknowledged.values()), "the first writes")
-            for number, (disks, fault) in enumerate(ROUNDS):
-                lose_coordinators(cluster, number, disks)
-                recover_coordinators(cluster, fault)
-                check_rows(cluster, dict(acknowledged))
-        finally:
-            finished.set()
-        writer.result()
+    load = WriteLoad(cluster)
+    with load.run_in_background():
+        wait_until(lambda: len(load.acknowledged_versions) >= MIN_ROW_COUNT, "the first writes")
+        for number, (disks, fault) in enumerate(ROUNDS):
+            lose_coordinators(cluster, number, disks)
+            recover_coordinators(cluster, fault)
+            load.check_server("server-2")
     cluster.require_command("reshard --range 0%..100% --to 0 --wait")
-    check_rows(cluster, acknowledged)
-
-
-def write_ascending_values(cluster: Cluster, acknowledged: dict[str, int], finished: threading.Event) -> None:
-    value = 0
-    while not finished.wait(0.02):
-        value += 1
-        replies = cluster.execute_pipeline([("SET", key, str(value)) for key in acknowledged])
-        acknowledged.update({key: value for key, reply in zip(acknowledged, replies) if reply == "OK"})
+    load.check_server("server-2")
 
 
 def lose_coordinators(cluster: Cluster, number: int, disks: str) -> None:
@@ -103,15 +88,3 @@ def restart_nodes(cluster: Cluster, signal_number: signal.Signals, names: list[s
 def read_history_id(cluster: Cluster, name: str) -> object:
     _, reply = cluster.http.send_request(cluster.get_node(name), "/v1/node", None)
     return (reply or {}).get("history_id")
-
-
-def check_rows(cluster: Cluster, acknowledged: dict[str, int]) -> None:
-    values: list[object] = []
-
-    def read_rows() -> bool:
-        values[:] = cluster.execute_pipeline([("GET", key) for key in acknowledged], "server-2")
-        return all(value is None or isinstance(value, str) for value in values)
-
-    wait_until(read_rows, "reads without an error")
-    lost_keys = [key for key, value in zip(acknowledged, values) if int(str(value or 0)) < acknowledged[key]]
-    check_promise(not lost_keys, f"acknowledged writes of {lost_keys[:10]} are lost")
