@@ -41,6 +41,7 @@ No such round met a move that only one shard had applied. With single replicas a
 | A copy of a server with single replicas starts at another address while the original is down (no load) | It acknowledges nothing, and exits when the original returns. |
 | Nine bodies of `POST /v1/start`, and plain, repeated and ambiguous starts (no load) | As in the manual. `members_unchanged` is false after a repair under the hold. |
 | Six partial partitions, each also with a start of all nodes after `kill -9` | Every stop of a running cluster is OK within 4 s, even over one link between coordinators and servers. Four of the cold starts serve; see below. |
+| The coordinators are lost right after a split (2 runs) | The recovered map has the new chunk count. |
 | Recoveries with TLS, new addresses, new ids, a replaced coordinator, a removed server, a replica move in flight, an emptied server, a paused follower, and in turn with `restore --volumes` (the last two without load) | All finish. |
 
 ## Findings

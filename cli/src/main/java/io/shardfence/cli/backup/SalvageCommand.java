@@ -123,7 +123,8 @@ public final class SalvageCommand extends ClusterCommand {
                     + formatCommand("start --hold " + HOLD_NAME));
         }
         while (!hasLoggedRollback(status)
-                && status.getHoldsList().stream().noneMatch(hold -> hold.getName().equals(HOLD_NAME))) {
+                && status.getHoldsList().stream()
+                        .noneMatch(hold -> hold.getName().equals(HOLD_NAME))) {
             if (System.nanoTime() - startNs > getTimeout().toNanos()) {
                 throw Failures.createRetryable("stop " + stopId + " was not recorded within --timeout");
             }

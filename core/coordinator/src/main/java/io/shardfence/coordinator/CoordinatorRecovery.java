@@ -70,10 +70,9 @@ final class CoordinatorRecovery {
                     .forEach(node -> env.network().send(node, Lane.CONTROL, message));
         }
         return AdminReply.newBuilder()
-                .setError(
-                        Outcomes.createRetryable(
-                                blocker.orElse(
-                                        "the empty coordinators are electing a leader. If that lasts, one has met the former group: stop them all, and then empty them")));
+                .setError(Outcomes.createRetryable(blocker.orElse(
+                        "the empty coordinators are electing a leader. If that lasts and one replaces several, run `recover --trust-disks`."
+                                + " Otherwise one has met the former group: stop them all, and then empty them")));
     }
 
     void onMessage(int peer, RecoveryMessage message) {

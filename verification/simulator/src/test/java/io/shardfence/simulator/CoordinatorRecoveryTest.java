@@ -6,6 +6,7 @@ import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_RETRYABLE
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.coordinator.state.ClusterState;
+import io.shardfence.coordinator.state.CoordinatorProbe;
 import io.shardfence.coordinator.state.CoordinatorRules;
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeDisk;
@@ -68,6 +69,21 @@ class CoordinatorRecoveryTest {
         script.checkOwnersAndRows();
     }
 
+    @Test
+    void oneEmptyCoordinatorThatReplacesThreeNamesItsRemedy() {
+        List.of(1, 2, 3).forEach(node -> cluster.getNode(node).getProcess().crash());
+        ClusterSpec.Builder file = cluster.getClusterFile().toBuilder();
+        file.getTopologyBuilder().removeNodes(2).removeNodes(1);
+        cluster.setClusterFile(file.build());
+        script.restartCoordinators(Map.of(cluster.getNode(1), new FakeDisk(cluster.getScheduler())));
+        assertThat(script.recoverCoordinators().getError().getReason()).contains("recover --trust-disks");
+
+        cluster.getNode(1).getRaftHost().trustDisks();
+
+        requireRecovery();
+        script.checkOwnersAndRows();
+    }
+
     /** bootstrap-2. */
     @Test
     void serverThatIsEmptiedAfterTheRecoveryCatchesUp() {
@@ -124,6 +140,20 @@ class CoordinatorRecoveryTest {
                 .contains(
                         ignorantShard == 0 ? "several shards own" : "no shard owns",
                         "0000000000000000..ffffffffffffffff");
+        cluster.getScheduler().runFor(2_000);
+        assertThat(script.readStatus().getUnavailableShardCount()).isZero();
+    }
+
+    @Test
+    void mapVersionPassesACommitThatNoShardHasAppliedSinceTheLastRecovery() {
+        RecoverCoordinatorsReply first = loseAndRecover();
+        List.of(0, 1, 2).forEach(this::withholdCommits);
+        script.requireOk(Commands.createReshard("job", "0%..100%", 1));
+        script.requireOk(Commands.createStartByStopId("start", first.getStopId()));
+        script.getSimulation().waitUntil("a commit", () -> script.getView().getMapVersion() > first.getMapVersion());
+        long lostVersion = script.getView().getMapVersion();
+
+        assertThat(loseAndRecover().getMapVersion()).isGreaterThan(lostVersion);
     }
 
     @Test
@@ -151,6 +181,27 @@ class CoordinatorRecoveryTest {
                 .containsExactly(reply.getStopId());
         assertThat(script.runCommand(Commands.createStop("night"))).isEqualTo(OUTCOME_STATUS_OK);
         assertThat(requireRecovery()).isEqualTo(reply);
+    }
+
+    @Test
+    void repairOfALostServerIsProposedOnlyAfterTheRecovery() {
+        script.requireOk(
+                Commands.createSettingsUpdate("set", Settings.newBuilder().setRepairTimeoutMs(5_000)));
+        cluster.getScheduler().runFor(1_000);
+        Map<SimulatedNode, FakeDisk> oldDisks = script.copyCoordinatorDisks();
+        script.requireOk(Commands.createStop("lost"));
+        script.restartCoordinators(oldDisks);
+        cluster.getNode(4).getProcess().crash();
+        cluster.getScheduler().runFor(30_000);
+        assertThat(cluster.getProbeCounts()).doesNotContainKey(CoordinatorProbe.REPLICA_REPLACED);
+
+        requireRecovery();
+
+        script.getSimulation()
+                .waitUntil(
+                        "the repair has ended",
+                        () -> script.getView().getTopology().getShardsList().stream()
+                                .noneMatch(shard -> shard.getReplicasList().contains(4)));
     }
 
     @Test
@@ -230,7 +281,7 @@ class CoordinatorRecoveryTest {
         AdminReply reply = script.recoverCoordinators();
 
         assertThat(reply.getError().getStatus()).isEqualTo(OUTCOME_STATUS_RETRYABLE);
-        assertThat(reply.getError().getReason()).contains("waiting for a leader of the shards");
+        assertThat(reply.getError().getReason()).contains("waiting for a leader of the shards", "No answer from");
         assertThat(script.listServers()).allMatch(server -> server.getHistory().getId() == historyId);
         servers.forEach(SimulatedNode::start);
         requireRecovery();

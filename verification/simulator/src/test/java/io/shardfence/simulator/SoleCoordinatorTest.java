@@ -147,6 +147,7 @@ class SoleCoordinatorTest {
                 Commands.createStop("stop", "audit"), OperatorClient.MAX_TIMEOUT_MS, callback));
 
         assertThat(reply.getOutcome().getStatus()).isEqualTo(OutcomeStatus.OUTCOME_STATUS_RETRYABLE);
+        assertThat(reply.getOutcome().getReason()).contains("witness shards");
     }
 
     @Test

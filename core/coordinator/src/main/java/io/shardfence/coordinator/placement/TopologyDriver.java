@@ -35,7 +35,8 @@ public final class TopologyDriver {
     }
 
     public void onTick() {
-        if (proposed || context.getNowMs() < nextRunMs) {
+        // A state that has logged a rollback refuses every update, which would then be proposed again at each run.
+        if (proposed || context.getNowMs() < nextRunMs || context.state().isRolledBack()) {
             return;
         }
         Topology topology = context.state().getTopology();

@@ -240,8 +240,7 @@ public record HealthQueries(LeaderContext context, HealthProber prober) {
         String outage = null;
         if (responsiveCount < Groups.getQuorumSize(voters.size())) {
             outage = "its leader has no quorum";
-        } else if (group != Groups.COORDINATOR
-                && context.reports().getReport(group).getSequence() == 0) {
+        } else if (group != Groups.COORDINATOR && isForming(group)) {
             outage = "it is forming";
         } else if (group != Groups.COORDINATOR
                 && context.liveness()
@@ -251,6 +250,13 @@ public record HealthQueries(LeaderContext context, HealthProber prober) {
                     "its leader is not verified, which after a start of all nodes needs the coordinators and most witness shards";
         }
         return new GroupCondition(group, health.getMembersList(), outage);
+    }
+
+    /** A shard serves from its first directive on. The fence of a recovery resets its sequence, but not that. */
+    private boolean isForming(int shard) {
+        return context.state().recovery.isUnfinished()
+                ? context.state().getTopology().getShards(shard).getStatus() == ShardStatus.SHARD_STATUS_FORMING
+                : context.reports().getReport(shard).getSequence() == 0;
     }
 
     private ReplicaState getProcessState(int group, int node) {

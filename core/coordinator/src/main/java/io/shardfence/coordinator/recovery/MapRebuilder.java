@@ -80,7 +80,8 @@ final class MapRebuilder {
                 pacer.takeDueTargets(missingShards.stream(), env.scheduler().getNowMs())
                         .forEach(this::sendFence);
                 return new Progress.Waiting<>(
-                        "waiting for the shards " + Progress.formatList(missingShards) + " to log the new history");
+                        "waiting for the shards " + Progress.formatList(missingShards)
+                                + " to log the new history. If that lasts, start their servers; `status` shows what they wait for");
             }
             map = RecoveredMap.assemble(topology, inventories);
             inventories.clear();

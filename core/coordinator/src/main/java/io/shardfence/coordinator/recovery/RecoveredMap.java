@@ -66,10 +66,9 @@ record RecoveredMap(ByteString owners, FinishRecovery finish) {
                             : "several shards own the positions " + describeRanges(space, disputed) + "; ")
                     + "save each shard's rows with `salvage`, and import them into a new cluster");
         }
-        return new Progress.Done<>(new RecoveredMap(
-                ByteString.copyFrom(owners),
-                finish.setMapVersion(finish.getMapVersion() + RecoveredTopology.VERSION_GAP)
-                        .build()));
+        // A shard learns a map version only from a commit, so it may have missed the gap of every earlier recovery.
+        finish.setMapVersion(finish.getMapVersion() + RecoveredTopology.VERSION_GAP * topology.getHistoryNumber());
+        return new Progress.Done<>(new RecoveredMap(ByteString.copyFrom(owners), finish.build()));
     }
 
     /** A shard without a directive takes its initial chunks with the first one. One that has missed a split has fewer, larger chunks. */

@@ -32,6 +32,10 @@ final class Survey {
 
     private static final long MAX_ANSWER_AGE_MS = 3_000;
 
+    private static final String SILENT_SERVER_REMEDY =
+            ". A running server is silent if it was started with other addresses of the coordinators, or with the marker"
+                    + " `volume-snapshot` in its data directory; see docs/coordinator-recovery.md";
+
     private final Environment env;
     private final Consumer<List<NodeInfo>> addressListener;
     private final long startTimeMs;
@@ -98,12 +102,13 @@ final class Survey {
             return new Progress.Refused<>("no server has a topology, so there is nothing to recover from");
         }
         if (topology.getVersion() == 0 || (!silentServers.isEmpty() && !isTimedOut)) {
-            return new Progress.Waiting<>("waiting for the servers " + Progress.formatList(silentServers));
+            return new Progress.Waiting<>(
+                    "waiting for the servers " + Progress.formatList(silentServers) + SILENT_SERVER_REMEDY);
         }
-        return checkShardLeaders(historyId, topology);
+        return checkShardLeaders(historyId, topology, silentServers);
     }
 
-    private Progress<Result> checkShardLeaders(long historyId, Topology topology) {
+    private Progress<Result> checkShardLeaders(long historyId, Topology topology, List<String> silentServers) {
         Collection<ServerSurvey> surveys = listSurveys(historyId).values();
         Set<Integer> ledShards = new TreeSet<>();
         surveys.forEach(survey -> ledShards.addAll(survey.getLedShardsList()));
@@ -114,7 +119,10 @@ final class Survey {
                 .toList();
         if (!leaderlessShards.isEmpty()) {
             return new Progress.Waiting<>("waiting for a leader of the shards " + Progress.formatList(leaderlessShards)
-                    + "; nothing was changed yet. Start their servers; `recover` shows what they wait for");
+                    + "; nothing was changed yet. Start their servers; `recover` shows what they wait for"
+                    + (silentServers.isEmpty()
+                            ? ""
+                            : ". No answer from " + Progress.formatList(silentServers) + SILENT_SERVER_REMEDY));
         }
         return new Progress.Done<>(new Result(
                 historyId,

@@ -9,6 +9,7 @@ import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeDisk;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.BackupEvent;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.ClusterSpec;
 import io.shardfence.protocol.wire.Command;
@@ -16,6 +17,7 @@ import io.shardfence.protocol.wire.Directive;
 import io.shardfence.protocol.wire.LegacyPlacement;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.RecordBackupCommand;
 import io.shardfence.protocol.wire.Settings;
 import io.shardfence.protocol.wire.StartCommand;
 import io.shardfence.protocol.wire.StatusReply;
@@ -184,6 +186,12 @@ class RollbackDetectorTest {
 
         assertThat(cluster.shards.getList(0)).isEqualTo(fence);
         assertThat(cluster.getStatus().getIdleReason()).isEqualTo(ClusterState.ROLLBACK_REASON);
+        Command backup = Command.newBuilder()
+                .setId("begin")
+                .setRecordBackup(
+                        RecordBackupCommand.newBuilder().setBackup("backup").setEvent(BackupEvent.BACKUP_EVENT_BEGIN))
+                .build();
+        assertThat(cluster.runCommand(backup).getOutcome().getStatus()).isNotEqualTo(OutcomeStatus.OUTCOME_STATUS_OK);
     }
 
     @Test
