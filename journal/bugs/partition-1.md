@@ -27,4 +27,7 @@ The leader measures the time because the coordinators' leader may change every 3
 The planner does not know the links, so the successor can be cut off too, and evenness can later choose the same server again. Either is replaced after another timeout, while the shard keeps its voters.
 Barring such a server from new replicas for a while was rejected by reasoning: if the fault is the leader's, healthy servers are barred, and in a small cluster that blocks real repairs.
 
+**Open, as partition-2.** If the leader reaches only one follower and no other server, the repair replaces the wrong replica, and never ends: in a simulation of five servers it chose a new successor every 20 s, the repair timeout,
+for 15 minutes. No row is copied or lost, but the shard has no spare until the links heal. The planner would have to replace the leader's own replica. `shardWhoseLeaderReachesOnlyOneFollowerGetsASpare` is expected to fail.
+
 **Tests.** `replicaThatReachesNoPeerIsRepairedWhileItsServerKeepsTheOthers`, `StalledServerTest.serverThatReachesOnlyTheCoordinatorsIsRepaired`, `serverWithOneWayLinksGetsNoReplicaUntilTheyHeal` and `noServerIsRepairedIfAllLinksBetweenServersAreCut`.

@@ -38,7 +38,7 @@ final class PagedSnapshot {
     }
 
     private PagedSnapshot(RowSnapshot rows, int maxPageBytes) {
-        this((from, onPage) -> rows.readDecodedPage(from, maxPageBytes, onPage::accept), rows::close);
+        this((from, onPage) -> rows.readDecodedPage(from, maxPageBytes, onPage), rows::close);
     }
 
     PagedSnapshot(PageReader reader, Runnable onClose) {

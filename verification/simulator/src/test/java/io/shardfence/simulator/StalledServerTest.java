@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.checker.OperationType;
 import io.shardfence.fakes.Commands;
+import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.Settings;
 import io.shardfence.protocol.wire.Topology;
@@ -142,6 +143,26 @@ class StalledServerTest {
         assertThat(cluster.getTopology().getShards(0).getReplicasList()).hasSize(3);
         assertThat(hasReplica(server)).isTrue();
         simulation.checkHistory();
+    }
+
+    /** The follower that the leader reaches could lead instead, and reaches every server. See journal/bugs/partition-1.md. */
+    @Test
+    void shardWhoseLeaderReachesOnlyOneFollowerGetsASpare() {
+        startCluster(10_000);
+        List<Integer> replicas = cluster.getTopology().getShards(0).getReplicasList();
+        for (SimulatedNode server : listServers()) {
+            if (!replicas.subList(0, 2).contains(server.getId())) {
+                cluster.getNetwork().blockLink(replicas.get(0), server.getId());
+                cluster.getNetwork().blockLink(server.getId(), replicas.get(0));
+            }
+        }
+
+        simulation.getScheduler().runFor(120_000);
+
+        List<Integer> laterReplicas = cluster.getTopology().getShards(0).getReplicasList();
+        assertThat(laterReplicas).contains(replicas.get(1));
+        KnownBugs.expectFailure(
+                "partition-2", () -> assertThat(laterReplicas).hasSize(3).doesNotContain(replicas.get(0)));
     }
 
     @Test
