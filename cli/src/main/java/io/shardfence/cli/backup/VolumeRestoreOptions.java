@@ -2,7 +2,6 @@ package io.shardfence.cli.backup;
 
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.admin.AdminException;
-import io.shardfence.cli.query.WaitingGroups;
 import io.shardfence.cli.support.HoldText;
 import io.shardfence.cli.support.Text;
 import io.shardfence.protocol.Outcomes;
@@ -62,10 +61,7 @@ final class VolumeRestoreOptions {
             if (System.nanoTime() - deadlineNs >= 0) {
                 throw new AdminException(Outcomes.createRetryable("the new history has begun, but "
                         + status.getUnavailableShardCount() + " of " + status.getShardCount()
-                        + " shards do not serve yet; `status` says why"
-                        + (status.getWaitingGroupsCount() == 0
-                                ? ""
-                                : "\n" + WaitingGroups.describeGroups(status.getWaitingGroupsList()))));
+                        + " shards do not serve yet; `status` says why"));
             }
             Thread.sleep(POLL_INTERVAL_MS);
             status = admin.getStatus();

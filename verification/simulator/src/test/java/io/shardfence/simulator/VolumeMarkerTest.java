@@ -40,6 +40,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What can go wrong around a snapshot window. There are three coordinators, and two shards on the same three servers. */
@@ -150,6 +151,29 @@ class VolumeMarkerTest {
         startNodes(servers.subList(2, 3));
         assertThat(laterNodes).allMatch(node -> node.getHistory().isVerified());
         assertThat(readValue()).contains("after");
+    }
+
+    /** After 1 s the markers are deleted, but the late node is not revoked yet, so its peers and it wait for each other. */
+    @ParameterizedTest
+    @CsvSource({"0, 0, false", "0, 1000, true", "0, 3000, false", "3, 0, false", "3, 1000, true", "3, 3000, false"})
+    void nodeThatMissedTheRestoreJoinsAtAColdStart(int lateIndex, long uptimeMs, boolean repeatsCommand) {
+        takeSnapshots();
+        restoreSnapshots(nodes);
+        List<SimulatedNode> others = new ArrayList<>(nodes);
+        others.remove(lateIndex);
+        startNodes(others);
+        restoreVolumes(OUTCOME_STATUS_OK);
+        simulation.getScheduler().runFor(uptimeMs);
+        others.forEach(node -> node.getProcess().powerOff());
+
+        startNodes(nodes);
+        if (repeatsCommand) {
+            restoreVolumes(OUTCOME_STATUS_OK);
+            simulation.getScheduler().runFor(10_000);
+        }
+
+        assertThat(readValue()).contains("before");
+        assertThat(nodes).allMatch(node -> node.getHistory().isVerified());
     }
 
     @Test

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
@@ -216,7 +217,7 @@ public final class VolumeActions {
             List<Integer> nodes = state.getTopology().getNodesList().stream()
                     .map(NodeInfo::getId)
                     .toList();
-            oldestWindowIds.keySet().retainAll(Set.copyOf(nodes));
+            oldestWindowIds.keySet().retainAll(new TreeSet<>(nodes));
             nodes.forEach(node -> oldestWindowIds.putIfAbsent(node, windowId));
         }
         // The leader has waited until the shards logged the pause of their replica moves, so the members are compared

@@ -123,7 +123,7 @@ public final class SnapshotWindowDriver {
         } else if (notice.getOpen() && volumes.getMarkedNodes().isEmpty()) {
             markReadyIfComplete();
         } else if (notice.getOpen() && hasChangedGroups && !isProposing && !volumes.hasProblem()) {
-            Optional<String> gaps = findGaps(Set.copyOf(volumes.getMarkedNodes()));
+            Optional<String> gaps = findGaps(new TreeSet<>(volumes.getMarkedNodes()));
             hasChangedGroups = gaps.isPresent();
             gaps.ifPresent(text -> proposeAction(WindowAction.newBuilder()
                     .setProblem("replicas were rebuilt, which leaves no majority of usable volumes in " + text)));

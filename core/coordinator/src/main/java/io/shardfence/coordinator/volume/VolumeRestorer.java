@@ -18,7 +18,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -169,9 +168,9 @@ public final class VolumeRestorer {
                         .toList())
                 .getHistoryBuilder()
                 .setId(
-                        command.getInvocation() == 0
+                        command.getInvocation() == 0 || command.getInvocation() == Histories.LEGACY_ID
                                 ? Histories.drawId(env.random())
-                                : Histories.drawId(new SplittableRandom(command.getInvocation())))
+                                : command.getInvocation())
                 .setParentId(historyId)
                 .setWindowId(isUnmarked() ? VolumeRestores.UNMARKED_WINDOW_ID : windowId);
         return restore.build();
