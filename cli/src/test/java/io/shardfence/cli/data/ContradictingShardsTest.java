@@ -1,0 +1,60 @@
+package io.shardfence.cli.data;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardfence.api.data.ShardfenceClient;
+import io.shardfence.api.local.LocalClusterOptions;
+import io.shardfence.cli.fixture.TestCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The coordinator and shard 0 return with unmarked volumes from before a move to shard 1, so both shards claim its chunks. */
+@Timeout(600)
+class ContradictingShardsTest {
+    private static final List<String> RESTORED_NODES = List.of("coordinator-1", "server-1");
+
+    @RegisterExtension
+    final TestCluster cluster = new TestCluster(new LocalClusterOptions(
+            1, 2, null, layout -> layout.setShardCount(2).setReplicaCount(1).setChunkCount(4)));
+
+    @Test
+    void exportFailsAndSalvageSavesTheRowsThatTheOldShardHides(@TempDir Path volumes, @TempDir Path outputDirectory)
+            throws IOException, InterruptedException {
+        for (String node : RESTORED_NODES) {
+            cluster.pauseNode(node);
+            PathUtils.copyDirectory(cluster.getDataDirectory(node), volumes.resolve(node));
+            cluster.signalNode(node, "CONT");
+        }
+        Map<String, String> rows = TestRows.createRows(50);
+        TestRows.writeRows(cluster, rows);
+        cluster.runJson(0, "reshard", "--range", "0%..100%", "--to", "1", "--wait");
+        cluster.runJson(0, "stop", "--wait-cleanup");
+        RESTORED_NODES.forEach(cluster::killNode);
+        for (String node : RESTORED_NODES) {
+            PathUtils.deleteDirectory(cluster.getDataDirectory(node));
+            PathUtils.copyDirectory(volumes.resolve(node), cluster.getDataDirectory(node));
+            cluster.getLocalCluster().startNode(node);
+        }
+        try (ShardfenceClient client = TestRows.connectClient(cluster)) {
+            client.listChunks(0).join();
+            client.listChunks(1).join();
+        }
+        Path output = outputDirectory.resolve("rows.jsonl");
+
+        assertThat(cluster.runJson(3, "export", "--output", output.toString(), "--timeout=5s")
+                        .toString())
+                .contains("two shards claim the positions 0000000000000000 to 7fffffffffffffff");
+        assertThat(outputDirectory).isEmptyDirectory();
+        assertThat(cluster.runJson(3, "salvage", "--shard=1", "--output", output.toString())
+                        .toString())
+                .contains("the chunks that the shard itself claims");
+        assertThat(TestRows.readRowFile(output)).isEqualTo(rows);
+    }
+}
