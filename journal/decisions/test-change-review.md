@@ -342,7 +342,7 @@ It ran `QueuedScanTest`, the two new cases of `RocksStateStoreTest`, `test_job_t
 | `DataDirectoryTest`, `MigrationTest` | **Follow format 7.** Format 8 is refused, and format 6 joins those that need migration. |
 
 **Corrected.** In `EmptiedShardTest` the old server keeps the former creation id, and answers a topology query that the coordinator has not answered within about 50 ms. `export` or `salvage` then
-[exits 75](../bugs/outlive-1.md#what-remains) instead of 3. The test now repeats only that failure, up to four times, and requires that it leaves no output file. Exit 0 still fails at once.
+[exits 75](../bugs/outlive-1.md) instead of 3. The test now repeats only that failure, up to four times, and requires that it leaves no output file. Exit 0 still fails at once.
 This was found by reading. The correction was compiled, not run, and has had no second review.
 
 **Load.** The shortest real timeouts of the new tests are 3 s for each coordinator query of one `salvage` in `SalvageRecoveryTest`, and 5 s in `EmptiedShardTest` and for the audit log in `ReplacedClusterTest`. They are unchanged.

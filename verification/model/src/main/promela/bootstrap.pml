@@ -92,6 +92,7 @@ inline ExchangeMessages(n, peer) {
    (HAS_RACE(bootstrap_beside_a_history) -> answeredNodes == SERVERS : \
     (HAS_RACE(bootstrap_without_answers) -> emptyNodes == answeredNodes : emptyNodes == SERVERS)))
 inline DrawId() {
+  printf("STEP DrawId\n");
   check(BootstrapHidesNoRow, !hadOldDisk);
   answeredNodes = 0;
   emptyNodes = 0;

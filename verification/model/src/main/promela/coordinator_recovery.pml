@@ -1,5 +1,5 @@
 /*
- * `recover --coordinators` beside one move from shard 0 to shard 1. The old coordinators go on for as
+ * `recover --coordinators` beside two moves from shard 0 to shard 1. The old coordinators go on for as
  * long as a shard accepts them, because they may only be cut off, and their directives may be in
  * flight. The new leader can change at any time, and then reads every shard again.
  */
@@ -10,6 +10,7 @@
 #define SHARDS 2
 #endif
 
+#define MOVES 2
 #define DONOR 0
 #define RECIPIENT 1
 
@@ -27,61 +28,73 @@ mtype = {
 mtype = { absent, copying, receipted, applied };
 mtype = { undecided, committed, aborted };
 
-mtype copies[SHARDS];
-bool owns[SHARDS];
+typedef Move {
+  mtype copies[SHARDS];
+  bool owns[SHARDS];
+  mtype decision = undecided; /* of the old coordinators */
+
+  /* The new leader's memory. */
+  mtype reportedCopies[SHARDS];
+  bool reportedOwns[SHARDS];
+
+  /* The new log. */
+  bool isCompleted;
+  byte owner
+}
+Move moves[MOVES];
 bool isFenced[SHARDS];
-mtype decision = undecided; /* of the old coordinators */
-
-/* The new leader's memory. */
 bool hasInventory[SHARDS];
-mtype reportedCopies[SHARDS];
-bool reportedOwns[SHARDS];
 byte failoverCount;
+bool isFinished;
+byte each; /* live within one d_step */
 
-/* The new log. */
-bool isFinished, completesMove;
-byte owner;
-
-#define ACTION(guard, effect) d_step { (guard) -> effect }
+#define ACTION(guard, effect) d_step { (guard) -> effect; each = 0 }
+#define move moves[each]
 
 /* ---- Shard: DirectiveActions and HistoryFencing ---- */
 
 inline applyCommit(shard) {
   if
-  :: copies[shard] == receipted -> copies[shard] = applied; owns[shard] = (shard == RECIPIENT)
+  :: move.copies[shard] == receipted -> move.copies[shard] = applied; move.owns[shard] = (shard == RECIPIENT)
   :: else
   fi
 }
 
 inline ApplyOldDirective(shard) {
   printf("STEP ApplyOldDirective shard=%d\n", shard);
-  if
-  :: decision == committed -> applyCommit(shard)
-  :: decision == aborted -> copies[shard] = absent
-  :: decision == undecided && (shard == DONOR || copies[DONOR] == receipted) -> copies[shard] = receipted
-  :: else
-  fi
+  FOR_EACH(each, MOVES) {
+    if
+    :: move.decision == committed -> applyCommit(shard)
+    :: move.decision == aborted -> move.copies[shard] = absent
+    :: move.decision == undecided && (shard == DONOR || move.copies[DONOR] == receipted) -> move.copies[shard] = receipted
+    :: else
+    fi
+  }
 }
 
 inline FenceHistory(shard) {
   printf("STEP FenceHistory shard=%d\n", shard);
   isFenced[shard] = true;
-  if
-  :: HAS_RACE(fence_drops_copies) -> copies[shard] = absent
-  :: else
-  fi
+  FOR_EACH(each, MOVES) {
+    if
+    :: HAS_RACE(fence_drops_copies) -> move.copies[shard] = absent
+    :: else
+    fi
+  }
 }
 
 inline ApplyNewDirective(shard) {
   printf("STEP ApplyNewDirective shard=%d\n", shard);
   isFenced[shard] = true;
-  if
-  :: completesMove -> applyCommit(shard)
-  :: else -> copies[shard] = absent
-  fi;
-  check(RecoveredMapIsExact, owns[shard] == (owner == shard));
-  markGoal(RecoveryCompletesMove, completesMove);
-  markGoal(RecoveryAbortsPreparedMove, !completesMove && decision == committed)
+  FOR_EACH(each, MOVES) {
+    if
+    :: move.isCompleted -> applyCommit(shard)
+    :: else -> move.copies[shard] = absent
+    fi;
+    check(RecoveredMapIsExact, move.owns[shard] == (move.owner == shard));
+    markGoal(RecoveryCompletesMove, move.isCompleted);
+    markGoal(RecoveryAbortsPreparedMove, !move.isCompleted && move.decision == committed)
+  }
 }
 
 /* ---- New coordinators: RecoveredMap and MapRebuilder ---- */
@@ -89,17 +102,21 @@ inline ApplyNewDirective(shard) {
 inline ReadInventory(shard) {
   printf("STEP ReadInventory shard=%d\n", shard);
   hasInventory[shard] = true;
-  reportedCopies[shard] = copies[shard];
-  reportedOwns[shard] = owns[shard]
+  FOR_EACH(each, MOVES) {
+    move.reportedCopies[shard] = move.copies[shard];
+    move.reportedOwns[shard] = move.owns[shard]
+  }
 }
 
-#define isHalfApplied(first, second) (reportedCopies[first] == applied && reportedCopies[second] == receipted)
+#define isHalfApplied(first, second) (move.reportedCopies[first] == applied && move.reportedCopies[second] == receipted)
 inline FinishRecovery() {
   printf("STEP FinishRecovery\n");
-  completesMove =
-    (isHalfApplied(DONOR, RECIPIENT) || isHalfApplied(RECIPIENT, DONOR)) && !HAS_RACE(recovery_aborts_all_moves);
-  check(RecoveredMapIsExact, completesMove || reportedOwns[DONOR] != reportedOwns[RECIPIENT]);
-  owner = (completesMove || reportedOwns[RECIPIENT] -> RECIPIENT : DONOR);
+  FOR_EACH(each, MOVES) {
+    move.isCompleted =
+      (isHalfApplied(DONOR, RECIPIENT) || isHalfApplied(RECIPIENT, DONOR)) && !HAS_RACE(recovery_aborts_all_moves);
+    check(RecoveredMapIsExact, move.isCompleted || move.reportedOwns[DONOR] != move.reportedOwns[RECIPIENT]);
+    move.owner = (move.isCompleted || move.reportedOwns[RECIPIENT] -> RECIPIENT : DONOR)
+  }
   isFinished = true
 }
 
@@ -112,12 +129,18 @@ inline ChangeLeader() {
 
 /* ---- Drivers ---- */
 
-#define hasBothReceipts (copies[DONOR] == receipted && copies[RECIPIENT] == receipted)
+#define isUndecided(index) (moves[index].decision == undecided)
+#define hasBothReceipts(index) (moves[index].copies[DONOR] == receipted && moves[index].copies[RECIPIENT] == receipted)
 
-proctype Coordinators() {
+proctype OldCoordinators(byte index) {
   do
-  :: ACTION(decision == undecided && hasBothReceipts, printf("STEP CommitMove\n"); decision = committed)
-  :: ACTION(decision == undecided, printf("STEP AbortMove\n"); decision = aborted)
+  :: ACTION(isUndecided(index) && hasBothReceipts(index), printf("STEP CommitMove index=%d\n", index); moves[index].decision = committed)
+  :: ACTION(isUndecided(index), printf("STEP AbortMove index=%d\n", index); moves[index].decision = aborted)
+  od
+}
+
+proctype NewCoordinators() {
+  do
   :: ACTION(!isFinished && hasInventory[DONOR] && hasInventory[RECIPIENT], FinishRecovery())
   :: ACTION(!isFinished && failoverCount < maxFailovers, ChangeLeader())
   od
@@ -135,10 +158,14 @@ proctype Shard(byte shard) {
 init {
   atomic {
     CONFIGURE;
-    copies[DONOR] = copying;
-    copies[RECIPIENT] = copying;
-    owns[DONOR] = true;
-    run Coordinators();
+    FOR_EACH(each, MOVES) {
+      move.copies[DONOR] = copying;
+      move.copies[RECIPIENT] = copying;
+      move.owns[DONOR] = true;
+      run OldCoordinators(each)
+    }
+    each = 0;
+    run NewCoordinators();
     run Shard(DONOR);
     run Shard(RECIPIENT)
   }

@@ -171,6 +171,13 @@ class AdminRoutesTest {
             builder = builder.getFieldBuilder(builder.getDescriptorForType().findFieldByName(name));
         }
         fillMessage(builder, random);
+        for (String name : route.requiredFields()) {
+            FieldDescriptor field = builder.getDescriptorForType().findFieldByName(name);
+            if (field != null && field.getType() == FieldDescriptor.Type.ENUM && !builder.hasField(field)) {
+                // The value 0 stands for an absent field, which the route refuses.
+                builder.setField(field, field.getEnumType().getValues().get(1));
+            }
+        }
         return request.build();
     }
 
