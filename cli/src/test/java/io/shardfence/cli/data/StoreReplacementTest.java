@@ -164,11 +164,15 @@ class StoreReplacementTest {
     void storeWithDamageInLevel0IsReplacedOnlyOnceBothPeersAreIntact() throws Exception {
         TestRows.writeRows(cluster, rows);
         TestCluster.waitUntil(
-                "server-2 leads shard 1",
-                () -> cluster.getAdmin().getShards().getShards(1).getLeader().equals("server-2"));
-        TestCluster.waitUntil(
                 "the rows are flushed",
                 () -> Files.size(cluster.findLargestFile("server-2", "state", ".sst")) > 200_000);
+        // RocksDB reads each new file back, which leaves its blocks in the cache, where no damage of the file shows.
+        cluster.killNode("server-2");
+        cluster.getLocalCluster().startNode("server-2");
+        waitUntilHealthy();
+        TestCluster.waitUntil(
+                "server-2 leads shard 1",
+                () -> cluster.getAdmin().getShards().getShards(1).getLeader().equals("server-2"));
         Path table = cluster.findLargestFile("server-2", "state", ".sst");
         // The second half of the file has the rows of shard 1, which this server leads.
         FaultyDisk.flipByte(table, Files.size(table) * 3 / 4);
