@@ -44,7 +44,8 @@ commands of one key to at most two writes: one if the row exists, and one if it 
 | Keep the value in the write record | A session's records are rewritten at each checkpoint, and travel in one message with a move. Values have up to 1 MiB. |
 | **Chosen:** the record says only whether the row existed | A retry that needs the value is `UNKNOWN`. An insert needs none, and a refused `SET NX GET` reads the row again, since it changed nothing. |
 
-A router reserves memory for the reply before it sends the attempt. A longer value refuses the transaction on every replica alike, and the refusal is recorded, so the router can safely start again with a larger reservation.
+A router reserves memory for the reply before it sends the attempt. A longer value refuses the transaction on every replica alike, and the refusal is recorded, so the router can safely start again with a larger reservation, within the same deadline.
+A transaction with a watch reserves 1 MiB at once, because [a repeat would fail its own watch](../bugs/reply-space-repeat.md).
 
 ## The time of an extent
 

@@ -23,6 +23,7 @@ interface Keyspace {
             ByteString key,
             ByteString value,
             int maxValueBytes,
+            long timeoutMs,
             Consumer<DataResult> callback);
 
     /** See {@link ClusterClient#prepareAbandonment}. */
@@ -48,8 +49,9 @@ interface Keyspace {
                     ByteString key,
                     ByteString value,
                     int maxValueBytes,
+                    long timeoutMs,
                     Consumer<DataResult> callback) {
-                return client.executeWithReplyLimit(caller, kind, key, value, maxValueBytes, TIMEOUT_MS, callback);
+                return client.executeWithReplyLimit(caller, kind, key, value, maxValueBytes, timeoutMs, callback);
             }
 
             @Override

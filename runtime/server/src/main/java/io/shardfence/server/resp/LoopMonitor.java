@@ -30,7 +30,7 @@ final class LoopMonitor {
 
     LoopMonitor(EventExecutor executor) {
         this.executor = executor;
-        lastTickNs = executor.ticker().nanoTime();
+        lastTickNs = getNowNs();
         var unused = executor.scheduleWithFixedDelay(
                 this::runTick, TICK_INTERVAL_MS, TICK_INTERVAL_MS, TimeUnit.MILLISECONDS);
     }
@@ -52,7 +52,7 @@ final class LoopMonitor {
 
     /** Returns the sum of all pauses, including one that has just ended. */
     long getPausedNs() {
-        return sumPausesUntil(executor.ticker().nanoTime());
+        return sumPausesUntil(getNowNs());
     }
 
     /** Returns the sum of the pauses that preceded the arrival of the input that is read now. */
@@ -60,9 +60,13 @@ final class LoopMonitor {
         return recoveredPausedNs;
     }
 
+    long getNowNs() {
+        return executor.ticker().nanoTime();
+    }
+
     /** Returns the time on a clock that stops during pauses. */
     long getRunningNs() {
-        long nowNs = executor.ticker().nanoTime();
+        long nowNs = getNowNs();
         return nowNs - sumPausesUntil(nowNs);
     }
 
@@ -87,7 +91,7 @@ final class LoopMonitor {
     }
 
     private void runTick() {
-        long nowNs = executor.ticker().nanoTime();
+        long nowNs = getNowNs();
         tickCount++;
         if (nowNs - lastTickNs >= TimeUnit.MILLISECONDS.toNanos(MIN_LAG_MS)) {
             lagEndTickCount = tickCount + RECOVERY_TICK_COUNT;

@@ -18,7 +18,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Runs one connection's operations concurrently, within its memory, so that those on one key take effect in order. */
 final class OperationWindow {
@@ -42,6 +44,11 @@ final class OperationWindow {
             DataResult.Status.UNAVAILABLE,
             "the write was not applied, because an outage may have kept it waiting for " + OutageClock.MAX_WAIT_SECONDS
                     + " s");
+
+    private static final DataResult TIMED_OUT_RESULT = DataResult.createFailure(
+            DataResult.Status.UNAVAILABLE,
+            "the write was not applied, because the timeout of " + Keyspace.TIMEOUT_MS
+                    + " ms passed before the router had memory for the previous value");
 
     private final Keyspace keyspace;
     private final OutageClock outageClock;
@@ -131,6 +138,8 @@ final class OperationWindow {
                 ready.remove().finishOperation(CANCELLED_RESULT);
             } else if (operation.isWrite() && outageClock.hasExpired(operation.arrivalSeconds)) {
                 ready.remove().finishOperation(EXPIRED_RESULT);
+            } else if (operation.getTimeoutMs() <= 0) {
+                ready.remove().finishOperation(TIMED_OUT_RESULT);
             } else if (operation.reserveMemory()) {
                 ready.remove().startOperation();
             } else {
@@ -229,16 +238,20 @@ final class OperationWindow {
         private final OperationKind kind;
         private final KeyTransaction work;
         private final Consumer<DataResult> callback;
-        private int minReservationBytes = MIN_READ_RESERVATION_BYTES;
+        private int minReservationBytes;
         private int reservedBytes;
         private int transferBytes;
         private long startNs;
+        /** Null until a write has started. A repeat with a larger reservation keeps it, because the client's timeout runs on. */
+        private @Nullable Long writeDeadlineNs;
 
         QueuedOperation(KeyQueue queue, OperationKind kind, KeyTransaction work, Consumer<DataResult> callback) {
             this.queue = queue;
             this.kind = kind;
             this.work = work;
             this.callback = callback;
+            // An attempt that lacks reply space counts as a write of its key, so a repeat would fail its own watch.
+            this.minReservationBytes = work.watch() == null ? MIN_READ_RESERVATION_BYTES : Limits.MAX_VALUE_BYTES;
         }
 
         boolean isWrite() {
@@ -252,6 +265,12 @@ final class OperationWindow {
 
         boolean isSet() {
             return kind == OperationKind.OPERATION_KIND_SET;
+        }
+
+        long getTimeoutMs() {
+            return writeDeadlineNs == null
+                    ? Keyspace.TIMEOUT_MS
+                    : TimeUnit.NANOSECONDS.toMillis(writeDeadlineNs - outageClock.getNowNs());
         }
 
         /** The bytes of a write were reserved when it was parsed. */
@@ -281,8 +300,11 @@ final class OperationWindow {
                     : work.steps().get(0).value();
             // A watch is a proof of its own, so the state of the connection does not matter.
             Caller origin = work.watch() == null ? caller : new Caller();
-            Cancellable running = keyspace.execute(origin, kind, queue.key, value, reservedBytes, this::onResult);
+            long timeoutMs = getTimeoutMs();
+            Cancellable running =
+                    keyspace.execute(origin, kind, queue.key, value, reservedBytes, timeoutMs, this::onResult);
             if (isWrite()) {
+                writeDeadlineNs = outageClock.getNowNs() + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
                 runningWrites.put(this, running);
             }
         }

@@ -37,6 +37,10 @@ final class OutageClock {
         this.lastFailureNs = getRunningNs();
     }
 
+    long getNowNs() {
+        return monitor.getNowNs();
+    }
+
     long getRunningNs() {
         return monitor.getRunningNs();
     }

@@ -43,6 +43,7 @@ final class FakeKeyspace implements Keyspace {
     int cancelledCount;
     int abandonmentCount;
     int scannedCount;
+    long lastTimeoutMs;
     long logicalTime;
     /** The {@link #logicalTime} at which the latest abandonment was prepared. */
     long abandonmentTime;
@@ -67,7 +68,9 @@ final class FakeKeyspace implements Keyspace {
             ByteString key,
             ByteString value,
             int maxValueBytes,
+            long timeoutMs,
             Consumer<DataResult> callback) {
+        lastTimeoutMs = timeoutMs;
         long sequence = ++lastSequence;
         Runnable operation = () -> {
             DataResult result = kind == OperationKind.OPERATION_KIND_TRANSACTION
@@ -165,6 +168,9 @@ final class FakeKeyspace implements Keyspace {
         DataResult previous = applyOperation(readKind, key, ByteString.EMPTY, sequence);
         if (previous.value().size() <= maxValueBytes) {
             transaction.getStepsList().forEach(step -> applyOperation(step.getKind(), key, step.getValue(), sequence));
+        } else if (transaction.getStepsCount() > 0) {
+            // A leader records the write before the log refuses it.
+            writeCounts.merge(key, 1L, Long::sum);
         }
         return previous;
     }

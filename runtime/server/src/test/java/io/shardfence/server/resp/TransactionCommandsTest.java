@@ -165,6 +165,31 @@ class TransactionCommandsTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 9_000, Limits.MAX_VALUE_BYTES})
+    void transactionThatReadsAndWritesDoesNotFailItsOwnWatch(int valueBytes) {
+        String value = "v".repeat(valueBytes);
+        connection.runCommand("SET", "k", value);
+        runCommands("WATCH k;MULTI;GET k;DEL k");
+
+        assertThat(runCommands("EXEC")).isEqualTo("*2\r\n" + encodeBulk(value) + ":1\r\n");
+    }
+
+    @Test
+    void writeThatIsRepeatedForALongPreviousValueKeepsItsDeadline() {
+        String value = "v".repeat(200_000);
+        connection.runCommand("SET", "k", value);
+        connection.sendBytes("SET k late GET\n");
+        connection.runLoop(1_000);
+
+        connection.keyspace.completeOneOperation();
+        assertThat(connection.keyspace.lastTimeoutMs).isBetween(1L, Keyspace.TIMEOUT_MS - 999);
+        connection.runLoop(1_000);
+
+        assertThat(connection.readReplies()).startsWith("-UNAVAILABLE");
+        assertThat(runCommands("GET k")).isEqualTo(encodeBulk(value));
+    }
+
     /** Waits for each reply before it sends the next command. */
     private String runCommands(String commands) {
         StringBuilder output = new StringBuilder();
