@@ -62,17 +62,18 @@ The minimum of the estimates would avoid that, but would shorten the proofs on a
 
 **Tests.** Those of streams in `CloseDetectorTest`, and `AbandonedWriteTest.writeBesideAConstantWriterOfItsKeyNeedsOneProof` and `writeThatGetsNoProofFailsDefinitely`.
 
-## The third fix, and the limit
+## The third fix
 
-- From an interval of 60 ms, the router withholds bytes from a stream before its first conflict. The estimate that delayed acknowledgements inflate (socket-2) has the same effect. A client that waits for each reply is mistaken for a stream after 1, 4, 16 and so on intervals, which costs it one interval each time.
-- An [acknowledged probe](../decisions/cheap-connection-proofs.md) is a proof, whatever the estimate says.
+- Withholding bytes from every stream over a long round trip, and an acknowledged probe as a proof, both lowered the errors. Both [lost writes behind a half-close](half-close-proofs.md), and were withdrawn.
 - Errors were `UNKNOWN` when a confirmed write waited behind expired ones, or was confirmed at its deadline. The router now withdraws the former, and confirms nothing in a write's last 100 ms.
 
-**The limit.** A stream that has no withheld byte delivers the same packets as a closed socket with a backlog. The router must refuse the second, so after a stall, or at the very start of a stream over a long round trip, it refuses the first too.
+**Still open.** A stream that has no withheld byte delivers the same packets as a closed socket with a backlog. The router must refuse the second, so after a stall, or at the first conflict of a stream over a long round trip, it refuses the first too.
 That error is definite, and its reply is the probe for later writes. Failing the first write early would shorten the errors, but [lets a half-close through](proof-2.md). A transaction with `WATCH` needs no proof.
 
-With the first write of the connection contended, two runs of 900 writes had 0 and 0 errors at a round trip of 10 ms, 36 and 48 at 40 ms, 0 and 139 at 80 ms, and 101 and 0 at 150 ms. All were `UNAVAILABLE`.
+With the withdrawn changes and the first write of the connection contended, two runs of 900 writes had 0 and 0 errors at a round trip of 10 ms, 36 and 48 at 40 ms, 0 and 139 at 80 ms, and 101 and 0 at 150 ms. All were `UNAVAILABLE`.
 One run of 0.6.2 had 98 at 80 ms, some of them `UNKNOWN`, and none at the others. The count depends on whether the first write meets a conflict, and this fix does not lower it.
 
-**Tests.** `CloseDetectorTest.streamAtALongRoundTripHasAProbeBeforeItsFirstConflict`, `clientThatWaitsForEachReplyIsSeldomTakenForAStream` and `firstWriteOfAStreamIsNotConfirmedAfterALagOrAtALongRoundTrip`;
+The argument is no proof that every design fails: a router that took a half-close for a live client could use every probe. So the bug stays a known issue.
+
+**Tests.** `CloseDetectorTest.streamIsProvedBeforeItsFirstWriteExpires` is expected to fail;
 `AbandonedWriteTest.writeThatEndsWithoutAProofDelaysNoOtherWrite` and `writeWhoseProofComesJustBeforeItsDeadlineFailsDefinitely`.

@@ -13,10 +13,11 @@ Three connections with 200 `SET`s in flight each, on the same 1,000 keys, reache
 | Suspect a close only if the receive window may have closed | It gives up the backlogs that slow start delays. Not built. |
 | Queue each operation at the leader, in order across retries | It needs a new ordering protocol. A [transaction](watch.md) has that order already. |
 | Take an input that ends at a command's boundary for a live stream | It is only probable, and fails under TLS, whose records end there anyway. Not built. |
-| **Chosen:** the five changes below | |
+| An acknowledged probe is a proof (change 2) | Built, in the commit "Make the proofs of a RESP connection cheap". It [lost writes behind a half-close](../bugs/half-close-proofs.md), and was withdrawn. |
+| **Chosen:** the other four changes below | |
 
 1. **One transaction for the waiting operations of a key.** Behind a backlog they share one proof. Plain `SET`s are left out: they run concurrently, and a transaction would make them wait for each other.
-2. **An acknowledgment is a proof.** A closed socket answers new data with a reset, so `ProbeRoundTrip` sends withheld bytes and polls `TCP_INFO`. A half-closed socket acknowledges too, so less than a segment of input may arrive meanwhile.
+2. **Withdrawn: an acknowledgment is a proof.** A closed socket answers new data with a reset, so the router sent withheld bytes and polled `TCP_INFO`. A half-closed socket acknowledges too, so less than a segment of input could arrive meanwhile.
 3. **A first attempt waits at the leader** after a conflict. It used to be refused, and sent again with its value.
 4. **A router withdraws an attempt** that it will not confirm. The later writes of the key used to wait for up to 1.2 s behind it.
 5. **A move affects only its own chunks:** see [the time of an extent](watch.md#the-time-of-an-extent).
@@ -33,11 +34,11 @@ Counters showed that about 600 proofs in 4 s took one round trip, and that some 
 
 Wrong guess: that merging had slowed the streams in `CloseDetectorTest`. The early pair had satisfied the oldest proof, so the newer ones got no probe at the start of their interval.
 
-## Evidence
+## Evidence with all five changes
 
 Loopback on a busy machine, one run each. The streams have a second writer of their key. A round trip was made by a TUN device that delays packets.
 
-| | 0.6.2 | Now |
+| | 0.6.2 | All five |
 |---|---|---|
 | Shared keys, as a ratio of private keys | 0.18 to 0.24 | 0.71 in two runs, with rounds from 0.65 to 0.83 |
 | 150 `SET`s of 20 kB and 150 `GET`s a second, median | 2,264 ms | 16 ms |
@@ -50,7 +51,7 @@ The goal for the ratio was 0.8. Version 0.5.0, which had no proofs, reached 0.88
 
 For the protection, a router is paused, a client gives up behind a pipeline of 1 MB, and writes its 50 keys through another router. "With probes" means that the pause begins while bytes are withheld. The cells count undone writes.
 
-| | 0.6.2 | Now |
+| | 0.6.2 | All five |
 |---|---|---|
 | Loopback; a timeout of 2 s, 50 ms or 1 ms; close or half-close; with or without probes | 0 of 150 in all 12 cases | The same |
 | A half-close with probes, if the limit on input is removed | | 43, 127 and 87 of 150 |
@@ -61,6 +62,21 @@ For the protection, a router is paused, a client gives up behind a pipeline of 1
 
 The losses over a long round trip are the stated limit of [wire-2](../bugs/wire-2.md), and do not differ beyond the noise.
 
+Those clients sent at loopback speed, which hid the fault of change 2.
+
+## Evidence without the acknowledgment
+
+Two runs of each build in turn, on a busy machine, before the wait for a paced backlog was added.
+
+| | 0.6.2 | All five | Without change 2 |
+|---|---|---|---|
+| Shared keys, as a ratio of private keys, in 8 rounds | 0.08 to 0.31 | 0.42 to 0.88 | 0.12 to 0.32 |
+| 150 `SET`s of 20 kB and 150 `GET`s a second, median | 2,465 and 2,645 ms | 5 and 7 ms | 39 and 43 ms |
+| 150 `SET XX` of 20 kB a second | 2,287 and 2,076 ms | 9 and 10 ms | 48 and 60 ms |
+| 20 `SET`s of 100 kB a second | 150 and 230 ms | 41 and 42 ms | 228 and 155 ms |
+
+So the merged transaction fixes proof-1, and the whole gain for shared keys came from the acknowledgment. That cost is open again.
+
 ## Cost
 
-A proof by acknowledgment sends two or three small packets, and reads `TCP_INFO` a few times. The operations of a merged transaction share its failure, and a read among them is `UNAVAILABLE` if it needs a value that a failover has lost.
+The operations of a merged transaction share its failure, and a read among them is `UNAVAILABLE` if it needs a value that a failover has lost.

@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>The socket stays empty for some round trips. That also withdraws the abandonment.
  *   <li>More input arrives than both kernels can have held.
- *   <li>New output is acknowledged while almost no input arrives. That takes one round trip.
  *   <li>Output draws no reset.
  *   <li>The router keeps up with a stream that is slower than a link, so only the network can delay a close.
  * </ul>
@@ -47,11 +46,8 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
 
     static final long MIN_INTERVAL_MS = 10;
 
-    /** Less than a full segment. A half-closed socket acknowledges output too, but sends its backlog meanwhile. */
-    static final int MAX_QUIET_INPUT_BYTES = 1_000;
-
-    /** From this interval on, the proofs that need no probe can outlast a write's timeout. */
-    private static final long MIN_SLOW_INTERVAL_MS = 60;
+    /** About 260 Mbit/s. Faster input may be a paced backlog, until it exceeds MAX_SEND_BUFFER_BYTES. */
+    private static final int MIN_BACKLOG_BYTES_PER_MS = 32 << 10;
 
     private static final int INTERVAL_ROUND_TRIPS = 3;
     /** In its first interval, a sender in slow start can deliver less than MAX_STREAM_BYTES. */
@@ -63,7 +59,6 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
     private final Function<Channel, TcpState> tcpStateReader;
     private final LoopMonitor monitor;
     private final ReplyQueue replies;
-    private final ProbeRoundTrip roundTrip;
     private final Caller caller;
     private final Supplier<Consumer<Caller>> abandonments;
     private final Runnable turnTrigger;
@@ -78,16 +73,16 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
     private long proofCount;
     private long readBytes;
     private long pollStartBytes;
+    /** What the latest poll with input has read, and the one with input before it. */
+    private long lastPollBytes;
+
+    private long previousPollBytes;
     private long suspicionCount;
     /** The receive window may have been closed since the socket last stayed empty. */
     private boolean hasBacklog;
 
     /** Input has gone on while a write waited for a proof, and the socket has not stayed empty since. */
-    private boolean hasStreamedDuringProof;
-    /** The consecutive slow intervals in which the socket has not stayed empty. */
-    private long busyIntervalCount;
-    /** From this many on, the client counts as a stream. It grows with each wrong guess, which delays a reply by an interval. */
-    private long streamIntervalCount = 1;
+    private boolean isStreaming;
     /** When a disjoint interval last ended with an empty socket, or else when the abandonment began. */
     private long lastEmptyNs;
     /** A close that the router's own lag may have delayed lies before this offset of the input. */
@@ -102,6 +97,7 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
         final long index = proofCount++;
         final Consumer<Caller> abandonment = abandonments.get();
         final List<Runnable> waiters = List.copyOf(newWaiters);
+        final long startOffset = readBytes;
         /** An earlier close lies before this offset of the input. */
         final long closeOffset = getCloseOffset();
 
@@ -141,7 +137,6 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
         this.tcpStateReader = router.tcpStateReader();
         this.monitor = router.monitor();
         this.replies = replies;
-        this.roundTrip = new ProbeRoundTrip(channel, router, replies);
         this.caller = caller;
         this.abandonments = abandonments;
         this.turnTrigger = turnTrigger;
@@ -160,7 +155,11 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-        pollStartBytes = readBytes;
+        if (readBytes > pollStartBytes) {
+            previousPollBytes = lastPollBytes;
+            lastPollBytes = readBytes - pollStartBytes;
+            pollStartBytes = readBytes;
+        }
         context.fireChannelReadComplete();
     }
 
@@ -170,7 +169,7 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
 
     /** Returns whether the client sends without waiting for replies, so that a write may need a probe before it arrives. */
     boolean isStreaming() {
-        return hasStreamedDuringProof || busyIntervalCount >= streamIntervalCount;
+        return isStreaming;
     }
 
     boolean needsProof() {
@@ -190,9 +189,6 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
     void startChecks() {
         if (!caller.isProvisionallyAbandoned()) {
             return;
-        }
-        if (needsProof() && channel.config().isAutoRead() && roundTrip.canStart()) {
-            startRoundTrip();
         }
         if (!checkScheduled) {
             startProof();
@@ -217,33 +213,15 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
         finishAllProofs();
     }
 
-    /** A probe serves all pending proofs. Within an interval only the oldest spends one, because the next interval judges them. */
+    /** Only the oldest proof spends a probe, which then serves all that are pending. */
     private void startProof() {
-        addPendingProof();
-        PendingProof proof = disjointInterval == null ? pendingProofs.peekLast() : pendingProofs.peekFirst();
-        if (proof != null && !proof.hasOutput()) {
-            replies.writeProbe();
-        }
-    }
-
-    private void addPendingProof() {
         if (!newWaiters.isEmpty()) {
             pendingProofs.add(new PendingProof());
             newWaiters.clear();
         }
-    }
-
-    private void startRoundTrip() {
-        addPendingProof();
-        CheckStart start = captureState();
-        roundTrip.start(() -> {
-            if (hasStayedEmpty(start) && readBytes - start.readBytes() < MAX_QUIET_INPUT_BYTES) {
-                // Only a client that sends a command for each reply answers a probe with input.
-                hasStreamedDuringProof |= readBytes > start.readBytes();
-                finishProofs(start::follows);
-            }
-            startChecks();
-        });
+        if (!pendingProofs.isEmpty() && !pendingProofs.element().hasOutput()) {
+            replies.writeProbe();
+        }
     }
 
     private void abandonProvisionally(Consumer<Caller> abandonment) {
@@ -318,16 +296,14 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
             withdrawAbandonment();
             return;
         }
-        boolean isSlow = getIntervalMs(tcpStateReader.apply(channel)) >= MIN_SLOW_INTERVAL_MS;
-        busyIntervalCount = isSlow ? busyIntervalCount + 1 : 0;
-        boolean isSocketEmpty = hasStayedEmpty(lastPollStart);
+        boolean isSocketEmpty = hasStayedEmpty(lastPollStart) && !hasReadBacklog(lastPollStart);
         if (isSocketEmpty) {
             lastEmptyNs = getNowNs();
         }
         boolean keepsUp = isSocketEmpty && readBytes > laggedCloseOffset;
         for (PendingProof proof : pendingProofs) {
             if (start.follows(proof) && start.isReading()) {
-                hasStreamedDuringProof = true;
+                isStreaming = true;
                 proof.keptUpIntervalCount += keepsUp ? 1 : 0;
             }
         }
@@ -361,9 +337,17 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
         boolean hasOutput = start.writeCount() > proof.writeCount
                 || (start.follows(proof) && start.isWriting() && replies.isWriting());
         // A half-closed socket accepts output, so the input goes first while there is more to read.
-        long lastPollBytes = readBytes - lastPollStart.readBytes();
-        boolean isReadingBacklog = channel.config().isAutoRead() && lastPollBytes >= MIN_BACKLOG_BYTES;
+        long intervalMs = getIntervalMs(tcpStateReader.apply(channel));
+        boolean mayBePaced = readBytes - start.readBytes() >= MIN_BACKLOG_BYTES_PER_MS * intervalMs
+                && readBytes - proof.startOffset < MAX_SEND_BUFFER_BYTES;
+        boolean isReadingBacklog = channel.config().isAutoRead() && (mayBePaced || hasReadBacklog(lastPollStart));
         return readBytes > proof.closeOffset || (hasOutput && !isReadingBacklog);
+    }
+
+    /** A short poll after a long one may have read only the remainder of a receive window. See journal/bugs/window-remainder.md. */
+    private boolean hasReadBacklog(CheckStart lastPollStart) {
+        long byteCount = readBytes - lastPollStart.readBytes();
+        return byteCount > 0 && Math.max(byteCount, previousPollBytes) >= MIN_BACKLOG_BYTES;
     }
 
     private boolean hasStayedEmpty(CheckStart start) {
@@ -381,11 +365,7 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
 
     private void withdrawAbandonment() {
         caller.withdrawAbandonment();
-        if (!hasStreamedDuringProof && isStreaming()) {
-            streamIntervalCount = 4 * busyIntervalCount;
-        }
-        busyIntervalCount = 0;
-        hasStreamedDuringProof = false;
+        isStreaming = false;
         laggedCloseOffset = 0;
         if (hasBacklog || needsProof()) {
             hasBacklog = false;

@@ -37,7 +37,6 @@ final class ReplyQueue {
     /** The withheld end of the encoded replies. */
     private byte[] probes = new byte[0];
 
-    private int reservedProbeCount;
     private int writingBytes;
     private long writeCount;
 
@@ -99,21 +98,15 @@ final class ReplyQueue {
      * it withholds some bytes while a further reply is due, as it is if {@code expectsCommand}.
      */
     void writeReadyReplies(boolean needsProbes, boolean expectsCommand) {
-        int depth = slots.size();
         int byteCount = writingBytes < WRITE_BATCH_BYTES ? collectParts() : 0;
         int probeCount = needsProbes && (expectsCommand || !slots.isEmpty())
-                ? Math.max(MIN_PROBE_COUNT, Math.min(MAX_PROBE_COUNT, depth / COMMANDS_PER_PROBE))
+                ? Math.max(MIN_PROBE_COUNT, Math.min(MAX_PROBE_COUNT, slots.size() / COMMANDS_PER_PROBE))
                 : 0;
         if (byteCount > 0) {
             writeBatch(byteCount, probeCount);
         } else if (probeCount == 0 && !isWriting()) {
             writeProbes(0);
         }
-    }
-
-    /** Returns whether {@code count} probes can be written and leave some for the proofs that need no acknowledgment. */
-    boolean hasSpareProbes(int count) {
-        return !isWriting() && probes.length >= count + reservedProbeCount;
     }
 
     /** Writes one withheld byte, if there is any. */
@@ -155,9 +148,7 @@ final class ReplyQueue {
             part.writeTo(output);
             memoryBytes += part.getMemoryBytes();
         } while (!parts.isEmpty() && parts.element().getByteCount() <= output.writableBytes());
-        int withheldCount = Math.min(probeCount, output.readableBytes() - 1);
-        reservedProbeCount = Math.max(1, withheldCount / 8);
-        writeOutput(output, withheldCount, memoryBytes);
+        writeOutput(output, Math.min(probeCount, output.readableBytes() - 1), memoryBytes);
     }
 
     /** Writes all but the last {@code probeCount} bytes of {@code output}. */

@@ -1,13 +1,18 @@
 package io.shardfence.server.resp;
 
 import static io.shardfence.server.resp.TestConnection.encodeCommand;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.shardfence.fakes.KnownBugs;
 import io.shardfence.transport.MemoryBudget;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -337,78 +342,63 @@ class CloseDetectorTest {
     /** A stream that has no reply to withhold looks like the backlog of a closed socket. */
     @ParameterizedTest
     @CsvSource({"80, 0", "0, 250"})
-    void firstWriteOfAStreamIsNotConfirmedAfterALagOrAtALongRoundTrip(long roundTripMs, long stallMs) {
+    void streamIsProvedBeforeItsFirstWriteExpires(long roundTripMs, long stallMs) {
         connection.roundTripMs = roundTripMs;
         connection.stallLoop(stallMs);
 
         // 1.8 s, the timeout of a write.
         streamWrites(360);
 
-        assertThat(keyspace.getPendingCount()).isZero();
+        KnownBugs.expectFailure(
+                "marker-2", () -> assertThat(keyspace.getPendingCount()).isPositive());
     }
 
+    /** A half-closed socket would accept a probe, so a stream without a conflict must not have one. */
     @ParameterizedTest
     @ValueSource(longs = {20, 80, 150})
-    void streamAtALongRoundTripHasAProbeBeforeItsFirstConflict(long roundTripMs) {
+    void backlogThatFollowsAStreamAndALagIsNotConfirmed(long roundTripMs) {
         connection.roundTripMs = roundTripMs;
         keyspace.contendedKeys.clear();
         streamWritesAndReadReplies(200);
         keyspace.contendedKeys.add("contended");
         connection.stallLoop(LoopMonitor.MIN_LAG_MS);
 
-        // 1.2 s, for which a leader waits.
-        streamWrites(240);
+        // 4 MB, which a send buffer holds.
+        streamWrites(200);
 
-        assertThat(keyspace.getPendingCount()).isPositive();
+        assertThat(keyspace.getPendingCount()).isZero();
     }
 
-    @Test
-    void clientThatWaitsForEachReplyIsSeldomTakenForAStream() {
-        connection.roundTripMs = 40;
-        String write = encodeCommand("SET", "key", "v".repeat(20_000));
-        int delayedCount = 0;
-        for (int index = 0; index < 300; index++) {
-            StringBuilder reply = new StringBuilder(connection.exchangeBytes(write));
-            delayedCount += reply.length() < OK.length() ? 1 : 0;
-            for (int waitedMs = 0; reply.length() < OK.length(); waitedMs++) {
-                assertThat(waitedMs).isLessThan(300);
-                connection.runLoop(1);
-                reply.append(connection.readReplies());
-            }
-            connection.runLoop(connection.roundTripMs);
+    /** A half-closed socket acknowledges a probe at once, and leaves gaps between the bursts of its backlog. */
+    @ParameterizedTest
+    @ValueSource(longs = {2, 3, 4})
+    void pacedBacklogIsNotConfirmedByAProbe(long gapMs) {
+        connection.tcpState = new TcpState(true, 0, false, false, 0, 0);
+        connection.exchangeBytes("PING\n" + CONTENDED_WRITE.repeat(20));
+
+        // 4 MB at 400 to 800 Mbit/s.
+        for (int burstIndex = 0; burstIndex < 20; burstIndex++) {
+            connection.runLoop(gapMs);
+            connection.sendBytes(PIPELINE);
         }
 
-        assertThat(delayedCount).isLessThanOrEqualTo(4);
+        assertThat(keyspace.getPendingCount()).isZero();
     }
 
-    @ParameterizedTest(name = "{0}")
-    @CsvSource({
-        "acknowledged, true, false, false, 0, true",
-        "answered with a reset or a FIN, false, false, false, 0, false",
-        "not acknowledged, true, true, false, 0, false",
-        "not sent, true, false, true, 0, false",
-        "acknowledged by a socket that still sends a backlog, true, false, false, 1448, false"
-    })
-    void acknowledgedProbeIsAProofWithinOneRoundTrip(
-            String description,
-            boolean isEstablished,
-            boolean isUnacknowledged,
-            boolean isUnsent,
-            int inputBytes,
-            boolean isProved) {
-        connection.tcpState = new TcpState(true, 0, true, false, 0, 0);
-        assertThat(connection.exchangeBytes("PING\n" + CONTENDED_WRITE.repeat(20)))
-                .isNotEqualTo("+PONG\r\n");
-        connection.sendBytes(PIPELINE.substring(0, inputBytes));
-        keyspace.logicalTime = 1;
+    /** Each receive window takes a busy router two full polls and a short one. */
+    @ParameterizedTest
+    @ValueSource(longs = {2, 3, 4, 5, 6, 7, 8, 10})
+    void backlogThatASlowRouterReadsIsNotConfirmed(long pollIntervalMs) {
+        ByteBuf backlog = Unpooled.copiedBuffer(PIPELINE.repeat(10), ISO_8859_1);
 
-        connection.tcpState = new TcpState(isEstablished, 0, isUnacknowledged, isUnsent, 0, 0);
-        connection.runLoop(2);
+        for (int pollIndex = 0; backlog.readableBytes() > 48 << 10; pollIndex++) {
+            connection.channel.advanceTimeBy(pollIntervalMs, TimeUnit.MILLISECONDS);
+            connection.channel.pipeline().fireChannelRead(backlog.readBytes(pollIndex % 3 == 2 ? 10 << 10 : 48 << 10));
+            // It runs the pending tasks too. A second run would be an empty poll.
+            connection.channel.pipeline().fireChannelReadComplete();
+        }
 
-        assertThat(keyspace.getPendingCount() > 0).isEqualTo(isProved);
-        assertThat(keyspace.abandonmentTime)
-                .as("the time from before the probe")
-                .isZero();
+        assertThat(keyspace.getPendingCount()).isZero();
     }
 
     @Test

@@ -115,8 +115,7 @@ final class TestConnection {
                         socket.isActive(),
                         TimeUnit.MILLISECONDS.toMicros(roundTripMs),
                         false,
-                        // So no acknowledgment is a proof, unless a test sets tcpState.
-                        true,
+                        false,
                         Long.MAX_VALUE,
                         Long.MAX_VALUE);
     }
