@@ -1,5 +1,9 @@
 package io.shardfence.api.backup;
 
+import java.nio.charset.Charset;
+import java.io.InputStreamReader;
+import org.apache.commons.io.ByteOrderMark;
+import org.apache.commons.io.input.BOMInputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
@@ -26,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads the JSON Lines that {@link RowLineWriter} writes. */
 public final class RowLineReader {
     private static final JsonFactory JSON = JsonFactory.builder()
+            .disable(JsonFactory.Feature.CHARSET_DETECTION)
             .streamReadConstraints(StreamReadConstraints.builder()
                     .maxStringLength(2 * Limits.MAX_VALUE_BYTES)
                     .build())
@@ -42,16 +47,30 @@ public final class RowLineReader {
 
     /** Leaves {@code input} open. {@code path} only names it in errors. */
     static void readRows(Path path, InputStream input, RowConsumer consumer) throws IOException, InterruptedException {
-        try (JsonParser parser = JSON.createParser(input).disable(JsonParser.Feature.AUTO_CLOSE_SOURCE)) {
+        try (JsonParser parser = createParser(input).disable(JsonParser.Feature.AUTO_CLOSE_SOURCE)) {
             for (Row row = readRow(path, parser); row != null; row = readRow(path, parser)) {
                 consumer.acceptRow(row.getKey(), row.getValue());
             }
         }
     }
 
+    /** Jackson's own reader of UTF-16 would replace an unpaired surrogate without an error. */
+    private static JsonParser createParser(InputStream input) throws IOException {
+        BOMInputStream text = BOMInputStream.builder()
+                .setInputStream(input)
+                .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
+                .get();
+        return text.hasBOM() && !text.hasBOM(ByteOrderMark.UTF_8)
+                ? JSON.createParser(new InputStreamReader(text, Charset.forName(text.getBOMCharsetName()).newDecoder()))
+                : JSON.createParser(text);
+    }
+
     private static @Nullable Row readRow(Path path, JsonParser parser) throws IOException {
         try {
             return parser.nextToken() == null ? null : parseObject(parser);
+        } catch (CharacterCodingException e) {
+            throw new IllegalArgumentException(
+                    path + ", line " + parser.currentLocation().getLineNr() + " or later: the text is not valid UTF-16", e);
         } catch (JsonProcessingException | IllegalArgumentException e) {
             String problem = e instanceof JsonProcessingException syntax ? syntax.getOriginalMessage() : e.getMessage();
             throw new IllegalArgumentException(
