@@ -19,12 +19,15 @@ Figures are of 0.5.0, unless they name another version.
 | Damage | Damage in a log or a level-0 file costs a rebuild of the whole server. By reading, so does damage in a file that has just become obsolete. |
 | Damage | A node exits on a failed sync, on corruption with fewer than three replicas, and on a second corruption while `damaged/` exists. One shard without an intact peer blocks that server's rebuilds. |
 | Damage | A shard with no undamaged replica can be salvaged, but is not repaired in place. |
-| Rows | A row that is missing or outdated on one replica is read and backed up so from that replica, until a scrub or a move compares it. Rows of 0.6.2 and earlier have no checksum until they are overwritten. |
-| Rows | A rebuilt replica counts as a spare before it is compared. A copy's delete records are not confirmed. A disputed range stays blocked while a voter is down. |
+| Rows | A row that is missing or outdated on one replica is read so from that replica by `GET` and `snapshot`, until a scrub, move or backup compares it. A page of a backup is uploaded unconfirmed if no other replica answers. Rows of 0.6.2 and earlier have no checksum until they are overwritten. |
+| Rows | A repaired replica counts as a spare before it is compared. A copy's delete records are not confirmed. A disputed range stays blocked while a voter is down. |
 | RESP | A stream of large writes to a contended key can get `UNAVAILABLE` for about two seconds [after a stall or at its start](bugs/marker-2.md). A `SET ... GET` is `UNKNOWN` if a failover loses its reply. |
 | Coordinators | If all are rolled back into the middle of a cutover, and abort it before its shards report, its chunks get two owners or none. `recover --coordinators` then exits 3, and only `salvage` remains. |
 | Coordinators | A shard without a leader blocks `recover --coordinators`. A server that misses two recoveries must be emptied. Empty coordinators lose settings, outcomes, the audit log and known repositories. |
-| Backup | The first backup after an upgrade or a recreation cannot notice a mount that is missing on every machine. |
+| Coordinators | After a power cut, one broken link between two of three coordinators, or between two servers that share half of the witness shards, keeps the whole cluster from serving. If half of the witness shards are lost for good, no stop is OK. |
+| Coordinators | Until `recover --coordinators`, rolled-back ones show a lost abort's job as `running`, and a lost command as `not_found`. By reading, the new ones have no record of a shutdown token that the former history has used. |
+| Upgrades | No test fails if a change lacks its gate, and no metric shows versions. |
+| Backup | The first backup after an upgrade, a recreation or the loss of all coordinators cannot notice a mount that is missing on every machine. |
 | Scale | Topologies are sent whole, reports are not batched by server, each tick of the leader visits all shards, a health round probes all shards in one turn, and a coordinator's TLS handshakes have no limit. |
 | Repair | The planner does not know which links work, so a replica that is cut off from its leader can get a successor that is cut off too. |
 | Recovery | A group of three still [waits](../docs/consensus.md) if a second replica crashes within 2 minutes of a silent death, or if one of three machines that each run a coordinator and a server stays off after all stopped. |

@@ -1,9 +1,5 @@
 package io.shardfence.api.backup;
 
-import java.nio.charset.Charset;
-import java.io.InputStreamReader;
-import org.apache.commons.io.ByteOrderMark;
-import org.apache.commons.io.input.BOMInputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
@@ -18,13 +14,17 @@ import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.wire.Row;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import org.apache.commons.io.ByteOrderMark;
+import org.apache.commons.io.input.BOMInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the JSON Lines that {@link RowLineWriter} writes. */
@@ -61,7 +61,8 @@ public final class RowLineReader {
                 .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
                 .get();
         return text.hasBOM() && !text.hasBOM(ByteOrderMark.UTF_8)
-                ? JSON.createParser(new InputStreamReader(text, Charset.forName(text.getBOMCharsetName()).newDecoder()))
+                ? JSON.createParser(new InputStreamReader(
+                        text, Charset.forName(text.getBOMCharsetName()).newDecoder()))
                 : JSON.createParser(text);
     }
 
@@ -70,7 +71,8 @@ public final class RowLineReader {
             return parser.nextToken() == null ? null : parseObject(parser);
         } catch (CharacterCodingException e) {
             throw new IllegalArgumentException(
-                    path + ", line " + parser.currentLocation().getLineNr() + " or later: the text is not valid UTF-16", e);
+                    path + ", line " + parser.currentLocation().getLineNr() + " or later: the text is not valid UTF-16",
+                    e);
         } catch (JsonProcessingException | IllegalArgumentException e) {
             String problem = e instanceof JsonProcessingException syntax ? syntax.getOriginalMessage() : e.getMessage();
             throw new IllegalArgumentException(

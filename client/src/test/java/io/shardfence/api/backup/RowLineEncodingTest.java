@@ -37,7 +37,9 @@ class RowLineEncodingTest {
     private static List<String> readValues(byte[] bytes) throws IOException, InterruptedException {
         List<String> values = new ArrayList<>();
         RowLineReader.readRows(
-                Path.of("rows.jsonl"), new ByteArrayInputStream(bytes), (key, value) -> values.add(value.toStringUtf8()));
+                Path.of("rows.jsonl"),
+                new ByteArrayInputStream(bytes),
+                (key, value) -> values.add(value.toStringUtf8()));
         return values;
     }
 }
