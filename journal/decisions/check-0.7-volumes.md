@@ -44,3 +44,8 @@ and `--unmarked` then exited 0 on the discarded rows. With the restored nodes fi
 kept server is a member, so it is verified, and then verifies the later nodes. The disks also equal those of a cluster in which the others came back with old disks. It stays a limit of volumes without markers, which the manual had understated.
 
 Not tested: TLS, a full disk in the window, hundreds of servers, and snapshots of a real volume manager.
+
+## Unexplained
+
+`guarantees/volume_restore.py` failed once in a full test run that overloaded the machine. The command had exited 0, and then reads of the two shards with three restored replicas returned `UNAVAILABLE` ("no reachable leader").
+A RESP request waits 1.8 s, and the case reads once, so an election after the third replica's return would explain it. A lasting outage is not ruled out. Eight more restores of that case passed, and the test is unchanged.
