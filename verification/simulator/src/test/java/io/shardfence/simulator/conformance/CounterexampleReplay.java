@@ -2,6 +2,7 @@ package io.shardfence.simulator.conformance;
 
 import io.shardfence.checker.OperationType;
 import io.shardfence.fakes.Commands;
+import io.shardfence.fakes.FakeNetwork;
 import io.shardfence.model.Step;
 import io.shardfence.model.TraceEvent;
 import io.shardfence.model.TraceEvent.Kind;
@@ -81,7 +82,11 @@ final class CounterexampleReplay {
 
     /** A closed schedule, not a hold, keeps the balancer idle, because some races disable holds. */
     private void startIdleCluster() {
-        cluster.getAllNodes().stream().filter(SimulatedNode::isCoordinator).forEach(SimulatedNode::start);
+        // The bootstrap needs an answer from every node. Without shard reports, no move opens before the schedule is
+        // set.
+        FakeNetwork.MessageFilter reportFilter = (sender, receiver, lane, message) -> !message.hasShardReport();
+        cluster.getNetwork().addFilter(reportFilter);
+        cluster.getAllNodes().forEach(SimulatedNode::start);
         LocalTime later = Instant.EPOCH
                 .plus(simulation.readStatus().getTimeUs(), ChronoUnit.MICROS)
                 .atOffset(ZoneOffset.UTC)
@@ -89,6 +94,7 @@ final class CounterexampleReplay {
                 .plusHours(12)
                 .truncatedTo(ChronoUnit.MINUTES);
         setSchedule("close-schedule", DailyWindows.newBuilder().addWindows(later + "-" + later.plusMinutes(1)));
+        cluster.getNetwork().removeFilter(reportFilter);
         simulation.startCluster();
         simulation.requireOutcome(Commands.createStartByHold("initial-start", HOLD), OutcomeStatus.OUTCOME_STATUS_OK);
         simulation.runOperations(OperationType.SET, simulation.getAllKeys());
