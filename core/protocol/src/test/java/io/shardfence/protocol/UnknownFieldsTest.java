@@ -31,6 +31,15 @@ class UnknownFieldsTest {
     }
 
     @Test
+    void nestedEnumValueIsFoundAndKept() {
+        ShardEntry.Builder entry = ShardEntry.newBuilder();
+        entry.getDirectiveBuilder().addCopiesBuilder().setPhaseValue(9_000);
+
+        assertThat(UnknownFields.findField(entry.build())).isEqualTo("value 9000 of MovePhase");
+        assertThat(UnknownFields.discardFields(entry.build())).isEqualTo(entry.build());
+    }
+
+    @Test
     void nestedFieldIsFoundAndDiscarded() {
         ShardEntry.Builder builder = ShardEntry.newBuilder();
         builder.getDirectiveBuilder().setTerm(3).addCopiesBuilder().setCopyId(1);

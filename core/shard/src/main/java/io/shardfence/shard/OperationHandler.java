@@ -90,8 +90,7 @@ final class OperationHandler {
 
     void handleOperation(PendingOperation pending) {
         Operation operation = pending.operation();
-        if (operation.getKind() == OperationKind.UNRECOGNIZED
-                || UnknownFields.findField(operation) != null
+        if (UnknownFields.findField(operation) != null
                 || WriteActions.hasUnknownRowField(operation)
                 || operation.getKey().size() > Limits.MAX_KEY_BYTES
                 || operation.getValue().size() > Transactions.getMaxValueBytes(operation.getKind())

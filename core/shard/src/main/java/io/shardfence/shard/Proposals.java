@@ -18,10 +18,19 @@ final class Proposals {
         this.replica = replica;
     }
 
-    /** Returns false, and never calls {@code listener}, if the replica does not lead or is handing over. */
+    /**
+     * Returns false, and never calls {@code listener}, if the replica does not lead or is handing over, or if {@code entry} has an
+     * unknown enum value.
+     */
     boolean proposeEntry(ShardEntry.Builder entry, Listener listener) {
         // OperationHandler has refused the writes that have unknown fields.
-        ShardEntry known = entry.hasWrites() ? entry.build() : UnknownFields.discardFields(entry.build());
+        ShardEntry known = entry.build();
+        if (!known.hasWrites() && UnknownFields.findField(known) != null) {
+            known = UnknownFields.discardFields(known);
+            if (UnknownFields.findField(known) != null) {
+                return false;
+            }
+        }
         Proposal proposal = new Proposal(known, listener);
         return replica.isLeader()
                 && replica.propose(proposal.entry().toByteString(), proposal)

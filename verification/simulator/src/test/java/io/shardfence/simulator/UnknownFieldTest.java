@@ -31,7 +31,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A sender of a later release adds a field that no node knows. It must reach no log. */
+/** A sender of a later release adds a field or an enum value that no node knows. It must reach no log. */
 class UnknownFieldTest implements Tracer {
     private static final UnknownFieldSet LATER_FIELD = UnknownFieldSet.newBuilder()
             .addField(9_000, UnknownFieldSet.Field.newBuilder().addVarint(1).build())
@@ -115,12 +115,36 @@ class UnknownFieldTest implements Tracer {
                 Envelope::hasCopyRequest,
                 message -> message.getCopyRequestBuilder().setUnknownFields(LATER_FIELD));
 
+        runReshard();
+
+        assertThat(extendedMessageCount).isPositive();
+    }
+
+    @Test
+    void directiveWithAnUnknownPhaseIsNotLogged() {
+        int laterPhase = 9_000;
+        int ignoredDirectiveCount = 5;
+        cluster.addTracer(new Tracer() {
+            @Override
+            public void onShardEntry(int shard, long index, ShardEntry entry, boolean accepted) {
+                assertThat(entry.getDirective().getCopiesList()).noneMatch(copy -> copy.getPhaseValue() == laterPhase);
+            }
+        });
+        extendMessages(
+                message -> message.getDirective().getCopiesCount() > 0 && extendedMessageCount < ignoredDirectiveCount,
+                message -> message.getDirectiveBuilder().getCopiesBuilder(0).setPhaseValue(laterPhase));
+
+        runReshard();
+
+        assertThat(extendedMessageCount).isEqualTo(ignoredDirectiveCount);
+    }
+
+    private void runReshard() {
         simulation.requireOutcome(Commands.createStartByHold("start", "default"), OUTCOME_STATUS_OK);
         simulation.requireOutcome(Commands.createReshard("job", "0%..100%", 1), OUTCOME_STATUS_OK);
 
         simulation.waitWhile(() -> Optional.of("the job runs")
                 .filter(unused -> simulation.readJob("job").getState() != JobState.JOB_STATE_COMMITTED));
-        assertThat(extendedMessageCount).isPositive();
     }
 
     private void assertWriteIsRefused() {
