@@ -82,6 +82,6 @@ Read and left as they are:
 The slices' upper limit was first 100 ms. With 1 ms a message in the simulator, a stop then missed its 2 s, because each of its hops waited for a slice and for the input that had
 arrived meanwhile. With 25 ms it passes.
 
-[The benchmarks](../../docs/benchmarks.md#a-start-of-400-server-processes) have the final figures: three starts in 95 to 131 s, where 0.6.2 timed out three times
+[A later entry](cost-of-explicit-history.md#slower-stops-beside-400-server-processes) has the figures of this change: three starts in 95 to 131 s, where 0.6.2 timed out three times
 after 190 s. Part of that gain is the change to `local up`, which 0.6.2 was not tried with; its logs show the overflowing queues and lost quorums in any case. The one change of leader
 during each start was not traced.
