@@ -1,5 +1,6 @@
 package io.shardfence.shard;
 
+import java.util.Collection;
 import io.shardfence.protocol.wire.MemberHealth;
 import io.shardfence.protocol.wire.ReplicaState;
 import io.shardfence.protocol.wire.ScrubProgress;
@@ -56,9 +57,12 @@ final class LearnerComparison {
                 && listRunningLearners().isEmpty();
     }
 
-    /** Returns the learners of a pass that begins now. */
+    /** Returns the learners of a pass that begins now. Without those of the last pass, two learners could take turns for ever. */
     List<Integer> listNextLearners() {
-        return Stream.concat(waitingLearners.stream(), listRunningLearners().stream())
+        List<Integer> comparedLearners = selectPresentNodes(
+                state.getScrub().getLearnersList().stream().filter(this::isLearner).toList());
+        return Stream.of(waitingLearners, listRunningLearners(), comparedLearners)
+                .flatMap(Collection::stream)
                 .distinct()
                 .toList();
     }
