@@ -21,8 +21,9 @@ Figures are of 0.5.0, unless they name another version.
 | Damage | A shard with no undamaged replica can be salvaged, but is not repaired in place. |
 | Rows | A row that is missing or outdated on one replica is read so from that replica by `GET` and `snapshot`, until a scrub, move or backup compares it. A page of a backup is uploaded unconfirmed if no other replica answers. Rows of 0.6.2 and earlier have no checksum until they are overwritten. |
 | Rows | A repaired replica counts as a spare before it is compared. A copy's delete records are not confirmed. A disputed range stays blocked while a voter is down. |
-| RESP | A stream of large writes to a contended key can get `UNAVAILABLE` for about two seconds [after a stall or at its start](bugs/marker-2.md). A `SET ... GET` is `UNKNOWN` if a failover loses its reply. |
-| Coordinators | If all are rolled back into the middle of a cutover, and abort it before its shards report, its chunks get two owners or none. `recover --coordinators` then exits 3, and only `salvage` remains. |
+| RESP | A half-close behind a fast backlog [still undid](bugs/half-close-proofs.md) a later write in 2 of 24 trials at 400 Mbit/s. Pipelined writers of shared keys reach about 0.2 of the throughput of private keys. |
+| RESP | Hundreds of clients that each stall after 3 MiB block a router's large values for over a minute. A `SET ... GET` is `UNKNOWN` if a failover loses its reply. |
+| Volumes | Seen once under overload: reads were `UNAVAILABLE` [just after](decisions/check-0.7-volumes.md#unexplained) `restore --volumes` had exited 0. A power cut a second after a restore that one node missed needs the command again. |
 | Coordinators | A shard without a leader blocks `recover --coordinators`. A server that misses two recoveries must be emptied. Empty coordinators lose settings, outcomes, the audit log and known repositories. |
 | Coordinators | After a power cut, one broken link between two of three coordinators, or between two servers that share half of the witness shards, keeps the whole cluster from serving. If half of the witness shards are lost for good, no stop is OK. |
 | Coordinators | Until `recover --coordinators`, rolled-back ones show a lost abort's job as `running`, and a lost command as `not_found`. By reading, the new ones have no record of a shutdown token that the former history has used. |
@@ -89,12 +90,13 @@ Since 0.5.0, the fixes have [cost](../docs/benchmarks.md#one-build-against-anoth
 
 - The tests of seven faults of 0.3.0 do not build on it, so [their inputs](decisions/faults-of-0.3.md) were given to its processes instead.
 - The model has no exports by followers. The seeded runs never make a fetch leave a busy source; only a unit test does.
-- `.ci/run` takes about 30 minutes, against an aim of 15.
+- The whole of `.ci/run` was not run on 2 cores.
 - No test bounds write p99 for link and disk together. The delivery of `--latency-budget` is tested only against fake shards.
 - The cost of splits to writes and routing was not measured. The backup routes were not tried with credentials, nor the exit code 75 of `backup --output`.
 - The base level's size, followers' delayed applying and the limit on store calls have no tests of their own. `CheckpointsTest` timed out once on a busy machine.
 - [The final check](decisions/final-check-0.6.2.md) lists what it left out. An [independent check](decisions/independent-check-0.5.md) with GiB of rows last ran on f197680d, before 0.5.0.
 - The comparison of builds was measured for 0.6.2 only on `archive`. The window for catching up and the floor of a link's window were not timed alone.
 - No run on 1,000 machines, on AArch64, under a real cgroup limit, or under systemd with the new unit.
-- Formation permits are argued, not model-checked. The model of table files has no change of members.
+- Seen once: the process of a paused server vanished during a [check of RESP](decisions/check-0.7-resp.md).
+- The comparison of learners, the confirmation of backups and the checks of long commands have no model. Formation permits are argued, not model-checked. The model of table files has no change of members.
 - That a revocation ends with a membership change is argued, not model-checked.

@@ -35,3 +35,8 @@ A replica move reads its shard on four replicas before it ends, instead of on th
 
 The protocol has no model: with the rule, the replacement in `confirmation.pml` would copy a row between equal replicas. The simulator's campaigns run it in every replica move.
 A leaving voter that is down at the moment of the promotion is deleted uncompared when it returns. The row is then lost only if the third replica is lost too, before the pass that follows.
+
+## Two learners
+
+Seed 7,100,760 on an unreleased commit never ended the removal of two servers of one shard. A new pass named only the learners that waited, so each of the two began a pass without the other, apparently before
+the other could be promoted. A pass now also names the learners of the last one. With that change limited to that shard and time, the seed passes. No scripted test shows it.

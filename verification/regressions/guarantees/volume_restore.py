@@ -76,6 +76,20 @@ def restore_volumes(cluster: Cluster, names: list[str]) -> str:
     return str(outcome["history_id"])
 
 
+def read_values(cluster: Cluster, keys: list[str]) -> list[str | None]:
+    """Returns each key's first reply that is no error. An election can fail a read at any time, and a lasting outage times out."""
+    values: dict[str, str | None] = {}
+
+    def read_missing_values() -> bool:
+        missing_keys = [key for key in keys if key not in values]
+        replies = cluster.execute_pipeline([("GET", key) for key in missing_keys])
+        values.update((key, reply) for key, reply in zip(missing_keys, replies) if reply is None or isinstance(reply, str))
+        return len(values) == len(keys)
+
+    wait_until(read_missing_values, "a value or its absence for every key")
+    return [values[key] for key in keys]
+
+
 def run_case(cluster: Cluster) -> None:
     cluster.start_cluster("--servers 4 --shards 6")
     cluster.write_rows(1, 10)
@@ -88,7 +102,7 @@ def run_case(cluster: Cluster) -> None:
     for _drill in range(2):
         cluster.write_rows(1, 10, "discarded:")
         history_ids.add(restore_volumes(cluster, names))
-        values = cluster.execute_pipeline([("GET", key) for key in ["discarded:0", *promised_keys]])
+        values = read_values(cluster, ["discarded:0", *promised_keys])
         wrong = [(key, value) for key, value in zip(promised_keys, values[1:]) if key != value]
         check_promise(not wrong and values[0] is None, f"the later row is {values[0]}, and these are wrong: {wrong[:5]}")
     check_promise(len(history_ids) == 2, f"two restores began the histories {history_ids}")

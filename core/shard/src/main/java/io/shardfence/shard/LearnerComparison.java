@@ -1,11 +1,11 @@
 package io.shardfence.shard;
 
-import java.util.Collection;
 import io.shardfence.protocol.wire.MemberHealth;
 import io.shardfence.protocol.wire.ReplicaState;
 import io.shardfence.protocol.wire.ScrubProgress;
 import io.shardfence.raft.Replica;
 import io.shardfence.shard.state.ShardState;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -59,8 +59,9 @@ final class LearnerComparison {
 
     /** Returns the learners of a pass that begins now. Without those of the last pass, two learners could take turns for ever. */
     List<Integer> listNextLearners() {
-        List<Integer> comparedLearners = selectPresentNodes(
-                state.getScrub().getLearnersList().stream().filter(this::isLearner).toList());
+        List<Integer> comparedLearners = selectPresentNodes(state.getScrub().getLearnersList().stream()
+                .filter(this::isLearner)
+                .toList());
         return Stream.of(waitingLearners, listRunningLearners(), comparedLearners)
                 .flatMap(Collection::stream)
                 .distinct()
