@@ -18,7 +18,7 @@ continues by itself. The command only asks and waits.
 | Old disks are recovered in place | Empty them first | That loses the audit log and the settings. The price is a delay of 1 s before each coordinator changes its history, so that the followers learn the commit. One that misses it must be emptied. |
 | The latest topology is that with the highest placement decision | The highest version | Outdated coordinators pass lost versions before they notice the rollback. |
 | Every directive carries the restore's record | Only its token | The restore could be discarded but not resumed, and a discard during its check for rows would delete users' rows. |
-| Chunks with two owners or none refuse the recovery | Finish with holes in the map | The map has no value for "no owner", and every user of it would need the case. It takes a rollback into the middle of a cutover, an abort by the outdated coordinators, and a shard that has not reported to them. `salvage` remains for it. |
+| Chunks with two owners or none refuse the recovery | Finish with holes in the map | The map has no value for "no owner", and every user of it would need the case. It takes a shard of one replica on a disk from before a move. A rollback into the middle of a cutover was a second way, until [inherited receipts](inherited-receipts.md). `salvage` remains for it. |
 
 **Found by the simulator.** Servers first followed only a *verified* node of the child history. A sole coordinator that crashed between changing its history and the servers' following then waited for their heartbeats
 to elect itself, and they for its verification (seed 12 of `CoordinatorLossTest`). The guard against clones is now only that a server hears no leader of its own.

@@ -39,6 +39,7 @@ inline readEvent() {
 
 /* Arguments of variable length, collected by the events that precede their action. */
 Directive pendingList;
+bool isListDeferred; /* inherited_receipts.pml says when a shard may keep a receipt */
 bool isReleasePending[COMMANDS];
 
 Batch tracedBatch;
@@ -163,9 +164,15 @@ inline applyEvent() {
   :: EVENT(ListCopy) -> pendingList.hasCopy[A] = true
   :: EVENT(ListMove) -> pendingList.movePhase[A] = B
   /* Shard entries */
+  :: EVENT(DeferDirective) ->
+     stampPendingList(A, B, C);
+     require(accumulator > 0);
+     isListDeferred = true;
+     clearDirective(pendingList)
   :: EVENT(ApplyDirective) ->
      stampPendingList(A, B, C);
-     require(accumulator > 0 && canApplyDirective(A, pendingList));
+     require((accumulator > 0 || isListDeferred) && canApplyDirective(A, pendingList));
+     isListDeferred = false;
      ApplyDirective(A, pendingList);
      clearDirective(pendingList)
   :: EVENT(Write) ->

@@ -89,6 +89,7 @@ enum Bounds {
     INTACT_LOG(ROLLBACK, "losesEntries = false"),
     LOST_ENTRIES(ROLLBACK, "losesEntries = true"),
     RECOVERED_COORDINATORS(Specification.COORDINATOR_RECOVERY, "maxFailovers = 1"),
+    LOST_COMMIT(Specification.INHERITED_RECEIPTS, "maxRollbacks = 2"),
     WITNESSED_ROLLBACK(Specification.WITNESSES, "grows = false"),
     WITNESSED_GROWTH(Specification.WITNESSES, "grows = true"),
     ROLLING_UPGRADE(Specification.UPGRADE, "losesFinalization = true"),

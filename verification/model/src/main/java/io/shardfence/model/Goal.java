@@ -51,6 +51,8 @@ enum Goal {
     SHARD_SKIPS_SPLIT(Bounds.TWO_SPLITS, "ShardSkipsSplit"),
     SNAPSHOT_PRECEDES_SPLIT(Bounds.TWO_SPLITS, "SnapshotPrecedesSplit"),
     ROLLBACK_IS_MARKED(Bounds.LOST_ENTRIES, "RollbackIsMarked"),
+    INHERITED_RECEIPT_ENDS(Bounds.LOST_COMMIT, "InheritedReceiptEnds"),
+    RECEIPT_OUTLIVES_LOST_COMMIT(Bounds.LOST_COMMIT, "ReceiptOutlivesLostCommit"),
     RECOVERY_COMPLETES_MOVE(Bounds.RECOVERED_COORDINATORS, "RecoveryCompletesMove"),
     RECOVERY_ABORTS_PREPARED_MOVE(Bounds.RECOVERED_COORDINATORS, "RecoveryAbortsPreparedMove"),
     MOVE_FOLLOWS_ROLLBACK(Bounds.WITNESSED_ROLLBACK, "MoveFollowsRollback"),

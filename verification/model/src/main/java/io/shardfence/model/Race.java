@@ -279,6 +279,16 @@ public enum Race implements KnownRace {
             Bounds.RECOVERED_COORDINATORS,
             "RecoveredMapIsExact",
             "A recovery aborts a move that one shard has applied."),
+    INHERITED_RECEIPT_IS_DROPPED(
+            Bounds.LOST_COMMIT,
+            "CutoverIsNotUndone",
+            "A shard follows the abort of a leader that has lost the commit."),
+    ABORT_IS_CONFIRMED_BY_ANY_LIST(
+            Bounds.LOST_COMMIT, "CutoverIsNotUndone", "A list from before the abort counts as its confirmation."),
+    ONLY_FIRST_LIST_KEEPS_RECEIPT(
+            Bounds.LOST_COMMIT,
+            "CutoverIsNotUndone",
+            "A shard forgets that an earlier leadership has seen its receipt."),
     STOP_IS_NOT_WITNESSED(
             Bounds.WITNESSED_ROLLBACK, "WitnessedStopHolds", "A stop is OK before the witness shards have it."),
     LEADER_MOVES_BEFORE_WITNESSES(

@@ -20,6 +20,7 @@ enum Specification {
     BOOTSTRAP("bootstrap.pml", "NODES 4"),
     ROLLBACK("rollback.pml", "DECISIONS 4"),
     WITNESSES("witnesses.pml", "WITNESSES 3"),
+    INHERITED_RECEIPTS("inherited_receipts.pml", "LEADERSHIPS 4"),
     COORDINATOR_RECOVERY("coordinator_recovery.pml", "SHARDS 2"),
     TOPOLOGIES("topologies.pml", "MAX_VERSION 6"),
     VERIFICATION("verification.pml", "NODES 5"),

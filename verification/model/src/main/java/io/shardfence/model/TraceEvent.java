@@ -41,6 +41,8 @@ public record TraceEvent(Kind kind, List<Integer> arguments) {
         START("Start", "command"),
         ABORT("Abort", "command job"),
         APPLY_DIRECTIVE("ApplyDirective", "shard term sequence"),
+        /** The shard keeps a receipt. The next ApplyDirective has the part of this list that took effect, and the kept moves. */
+        DEFER_DIRECTIVE("DeferDirective", "shard term sequence"),
         WRITE("Write", "shard chunk"),
         COPY("Copy", "copy from_cursor to_cursor"),
         PREPARE("Prepare", "move freeze_position"),

@@ -48,6 +48,7 @@ final class CoordinatorLossRun implements Tracer {
         OLD_DISKS_RECOVERED,
         STOP_LOST,
         ABORT_LOST,
+        COMMIT_LOST,
         MOVE_COMPLETED,
         MOVE_ABORTED,
         SERVER_DEAD,
@@ -103,13 +104,21 @@ final class CoordinatorLossRun implements Tracer {
         if (random.nextInt(3) > 0) {
             disks = script.copyCoordinatorDisks();
         }
-        boolean hasLostCommand = runUntilLoss(name);
+        boolean losesCommit = random.nextInt(3) == 0;
+        int ignorantShard = random.nextInt(shardCount);
+        if (losesCommit) {
+            disks = runUntilCommit(ignorantShard, disks);
+        }
+        boolean hasLostCommand = !losesCommit && runUntilCommand(name);
         SimulatedNode deadServer = Draws.pickOne(random, script.listServers());
         if (cluster.getShape().replicaCount() >= 3 && random.nextInt(3) == 0) {
             deadServer.getProcess().crash();
             events.add(Event.SERVER_DEAD);
         }
         script.restartCoordinators(losesDisks ? script.createEmptyDisks() : disks);
+        if (losesCommit && !losesDisks) {
+            abortBeforeReports(name, ignorantShard);
+        }
         scheduler.runFor(Draws.drawLogUniform(random, 10, 20_000));
 
         AdminReply reply = recoverUnderFaults();
@@ -136,13 +145,9 @@ final class CoordinatorLossRun implements Tracer {
         script.waitUntilRecovered();
     }
 
-    /** Ends when one shard lacks a commit, or just after a stop or abort that some shards miss. Returns whether that was acknowledged. */
-    private boolean runUntilLoss(String job) {
+    /** Ends just after a stop or abort that some shards miss. Returns whether that was acknowledged. */
+    private boolean runUntilCommand(String job) {
         int shardCount = cluster.getShape().shardCount();
-        if (random.nextInt(3) == 0) {
-            withholdCommits(random.nextInt(shardCount));
-            return false;
-        }
         int ignorantCount = Math.min(shardCount, random.nextInt(shardCount + 3));
         boolean isStop = random.nextBoolean();
         FakeNetwork.MessageFilter dropDirectives = (sender, receiver, lane, message) ->
@@ -158,18 +163,36 @@ final class CoordinatorLossRun implements Tracer {
         isStopAcknowledged = isStop;
         abortedJob = isStop ? abortedJob : job;
         // For a while the coordinators hear only the shards that cannot show them their loss.
-        FakeNetwork.MessageFilter dropReports = (sender, receiver, lane, message) ->
-                !message.hasShardReport() || message.getShardReport().getShard() < ignorantCount;
+        FakeNetwork.MessageFilter dropReports = RecoveryScript.createReportFilter(shard -> shard < ignorantCount);
         cluster.getNetwork().addFilter(dropReports);
         scheduler.schedule(random.nextInt(8_000), () -> cluster.getNetwork().removeFilter(dropReports));
         return true;
     }
 
-    private void withholdCommits(int shard) {
+    /** Withholds commits from {@code shard}. Returns the coordinators' disks from its first receipt, or else {@code earlierDisks}. */
+    private Map<SimulatedNode, FakeDisk> runUntilCommit(int shard, Map<SimulatedNode, FakeDisk> earlierDisks) {
         FakeNetwork.MessageFilter filter = RecoveryScript.createCommitFilter(shard);
         cluster.getNetwork().addFilter(filter);
+        boolean hasReceipt = scheduler.runUntil(() -> script.hasReceipt(shard), 1_000);
+        Map<SimulatedNode, FakeDisk> disks = hasReceipt ? script.copyCoordinatorDisks() : earlierDisks;
         scheduler.runFor(Draws.drawLogUniform(random, 1, 1_000));
         cluster.getNetwork().removeFilter(filter);
+        return disks;
+    }
+
+    /** The outdated coordinators hear only {@code shard}, and end its moves by an abort or their timeout. */
+    private void abortBeforeReports(String job, int shard) {
+        FakeNetwork.MessageFilter dropReports = RecoveryScript.createReportFilter(reporter -> reporter == shard);
+        cluster.getNetwork().addFilter(dropReports);
+        scheduler.runFor(random.nextInt(10_000));
+        if (random.nextBoolean()) {
+            script.runCommand(Commands.createAbort(job + "-late-abort", job));
+        }
+        cluster.getNetwork().removeFilter(dropReports);
+        scheduler.runFor(2_000);
+        if (script.readStatus().getIdleReason().equals(ClusterState.ROLLBACK_REASON) && script.keepsReceipt(shard)) {
+            events.add(Event.COMMIT_LOST);
+        }
     }
 
     private AdminReply recoverUnderFaults() {

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.coordinator.state.CoordinatorProbe;
-import io.shardfence.coordinator.state.CoordinatorRules;
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeDisk;
 import io.shardfence.fakes.FakeNetwork;
@@ -110,38 +109,6 @@ class CoordinatorRecoveryTest {
 
         assertThat(script.getView().getChunkCount(1)).isEqualTo(16);
         script.checkOwnersAndRows();
-    }
-
-    /** The outdated coordinators abort the move on the shard that has not applied its commit. */
-    @ParameterizedTest
-    @ValueSource(ints = {0, 1})
-    void shardsThatContradictEachOtherAreRefused(int ignorantShard) {
-        FakeNetwork.MessageFilter dropPrepares =
-                (sender, receiver, lane, message) -> !message.getCopyRequest().hasPrepare();
-        cluster.getNetwork().addFilter(dropPrepares);
-        FakeNetwork.MessageFilter dropCommits = withholdCommits(ignorantShard);
-        script.requireOk(Commands.createReshard("job", "0%..100%", 1));
-        script.requireOk(Commands.createStart("start"));
-        cluster.getScheduler().runFor(500);
-        Map<SimulatedNode, FakeDisk> oldDisks = script.copyCoordinatorDisks();
-        cluster.getNetwork().removeFilter(dropPrepares);
-        waitForCommitOn(1 - ignorantShard);
-        FakeNetwork.MessageFilter dropReports = (sender, receiver, lane, message) ->
-                !message.hasShardReport() || message.getShardReport().getShard() == ignorantShard;
-        cluster.getNetwork().addFilter(dropReports);
-        script.restartCoordinators(oldDisks);
-        assertThat(script.runCommand(Commands.createAbort("abort", "job"))).isEqualTo(OUTCOME_STATUS_RETRYABLE);
-        List.of(dropReports, dropCommits).forEach(cluster.getNetwork()::removeFilter);
-
-        AdminReply reply = script.recoverCoordinators();
-
-        assertThat(reply.getError().getStatus()).isEqualTo(OUTCOME_STATUS_REJECTED);
-        assertThat(reply.getError().getReason())
-                .contains(
-                        ignorantShard == 0 ? "several shards own" : "no shard owns",
-                        "0000000000000000..ffffffffffffffff");
-        cluster.getScheduler().runFor(2_000);
-        assertThat(script.readStatus().getUnavailableShardCount()).isZero();
     }
 
     @Test
@@ -375,29 +342,6 @@ class CoordinatorRecoveryTest {
     private void commitReshard(int informedShard) {
         script.requireOk(Commands.createReshard("job", "0%..100%", 1));
         script.requireOk(Commands.createStart("start"));
-        waitForCommitOn(informedShard);
-    }
-
-    private void waitForCommitOn(int shard) {
-        script.getSimulation()
-                .waitUntil(
-                        "shard " + shard + " has applied the commit",
-                        () -> cluster.findShardLeader(shard)
-                                .filter(leader -> leader.findShardState(shard).getMapVersion() > 0)
-                                .isPresent());
-    }
-
-    private static final class SplittingRules implements RuleSet {
-        boolean isDue;
-
-        @Override
-        public CoordinatorRules createCoordinatorRules() {
-            return new CoordinatorRules() {
-                @Override
-                public boolean exceedsSplitSize(long byteCount, int chunkCount, long splitChunkBytes) {
-                    return isDue;
-                }
-            };
-        }
+        script.waitForCommitOn(informedShard);
     }
 }

@@ -12,6 +12,7 @@ import io.shardfence.fakes.FakeNetwork;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.CopyState;
 import io.shardfence.protocol.wire.JobState;
 import io.shardfence.protocol.wire.MovePhase;
 import io.shardfence.protocol.wire.OperationKind;
@@ -19,6 +20,7 @@ import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.RecoverCoordinatorsRequest;
 import io.shardfence.protocol.wire.StatusQuery;
 import io.shardfence.protocol.wire.StatusReply;
+import io.shardfence.shard.state.Copy;
 import io.shardfence.shard.state.ShardState;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.RuleSet;
@@ -31,6 +33,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /**
@@ -67,6 +71,19 @@ final class RecoveryScript {
         return (sender, receiver, lane, message) -> message.getDirective().getShard() != shard
                 || message.getDirective().getCopiesList().stream()
                         .noneMatch(copy -> copy.getPhase() == MovePhase.MOVE_PHASE_COMMITTED);
+    }
+
+    static FakeNetwork.MessageFilter createReportFilter(IntPredicate isShardHeard) {
+        return (sender, receiver, lane, message) -> !message.hasShardReport()
+                || isShardHeard.test(message.getShardReport().getShard());
+    }
+
+    boolean hasReceipt(int shard) {
+        return hasCopy(shard, copy -> copy.isFrozen() || copy.getState() == CopyState.COPY_STATE_PREPARED);
+    }
+
+    boolean keepsReceipt(int shard) {
+        return hasCopy(shard, Copy::awaitsAbortConfirmation);
     }
 
     Simulation getSimulation() {
@@ -152,6 +169,14 @@ final class RecoveryScript {
         simulation.waitWhile(simulation::findUnrecoveredPart);
     }
 
+    void waitForCommitOn(int shard) {
+        simulation.waitUntil(
+                "shard " + shard + " has applied the commit",
+                () -> cluster.findShardLeader(shard)
+                        .filter(leader -> leader.findShardState(shard).getMapVersion() > 0)
+                        .isPresent());
+    }
+
     void waitForJobs() {
         simulation.waitWhile(() -> {
             cluster.getScheduler().runFor(200);
@@ -232,6 +257,12 @@ final class RecoveryScript {
             cluster.getScheduler().schedule(0, client.process()::crash);
             callback.accept(reply);
         });
+    }
+
+    private boolean hasCopy(int shard, Predicate<Copy> condition) {
+        return cluster.findShardLeader(shard).stream()
+                .flatMap(leader -> leader.findShardState(shard).getCopies().getAll().stream())
+                .anyMatch(condition);
     }
 
     private boolean hasBusyKey() {

@@ -79,6 +79,12 @@ public record LeaderContext(
         return report.getTerm() == term && report.getLeadershipId() != leadershipId;
     }
 
+    /** Returns whether the shard has logged a directive of this leadership that includes the action at {@code timeUs}. */
+    public boolean hasAcceptedDirective(int shard, long timeUs) {
+        ShardReport report = reports.getReport(shard);
+        return report.getLeadershipId() == leadershipId && report.getDirectiveTimeUs() >= timeUs;
+    }
+
     /** Returns whether the shard has a leader, applies its lists, and has reported its size since it accepted this term. */
     public boolean isResponsive(int shard) {
         return reports.getReport(shard).getLeadershipId() == leadershipId

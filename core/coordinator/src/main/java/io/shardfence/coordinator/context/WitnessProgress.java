@@ -7,7 +7,6 @@ import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.Hold;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
-import io.shardfence.protocol.wire.ShardReport;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -38,7 +37,7 @@ public record WitnessProgress(LeaderContext context) {
     public boolean isWitnessed(long timeUs) {
         int acceptedCount = 0;
         for (int shard : getShards()) {
-            acceptedCount += hasAccepted(shard, timeUs) ? 1 : 0;
+            acceptedCount += context.hasAcceptedDirective(shard, timeUs) ? 1 : 0;
         }
         return context.rules().isWitnessQuorum(acceptedCount, getShards().size())
                 && !context.state().isRolledBack();
@@ -67,11 +66,8 @@ public record WitnessProgress(LeaderContext context) {
     }
 
     private List<Integer> listMissingShards(long timeUs) {
-        return getShards().stream().filter(shard -> !hasAccepted(shard, timeUs)).toList();
-    }
-
-    private boolean hasAccepted(int shard, long timeUs) {
-        ShardReport report = context.reports().getReport(shard);
-        return report.getLeadershipId() == context.leadershipId() && report.getDirectiveTimeUs() >= timeUs;
+        return getShards().stream()
+                .filter(shard -> !context.hasAcceptedDirective(shard, timeUs))
+                .toList();
     }
 }

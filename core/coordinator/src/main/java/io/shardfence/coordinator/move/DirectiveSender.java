@@ -5,6 +5,7 @@ import io.shardfence.coordinator.state.CoordinatorProbe;
 import io.shardfence.protocol.Decisions;
 import io.shardfence.protocol.env.DeferredTask;
 import io.shardfence.protocol.env.Lane;
+import io.shardfence.protocol.wire.CopyReport;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.ShardReport;
 import io.shardfence.protocol.wire.ShardStatus;
@@ -35,6 +36,7 @@ public final class DirectiveSender {
 
     private final LeaderContext context;
     private final DeferredTask flushTask;
+    private final AbortConfirmations abortConfirmations;
     private final long checksumMarker;
     private final List<Channel> channels = new ArrayList<>();
     private final IntLinkedOpenHashSet changedShards = new IntLinkedOpenHashSet();
@@ -61,6 +63,7 @@ public final class DirectiveSender {
 
     public DirectiveSender(LeaderContext context) {
         this.context = context;
+        abortConfirmations = new AbortConfirmations(context, this::markChanged);
         checksumMarker = context.env().random().nextLong();
         flushTask = new DeferredTask(context.env().scheduler(), this::sendChangedLists);
     }
@@ -119,7 +122,11 @@ public final class DirectiveSender {
     public void onReport(ShardReport report, boolean hasNewLeader) {
         int shard = report.getShard();
         Channel channel = getChannel(shard);
-        if (report.getTerm() == context.term() && report.getSequence() > channel.acknowledgedSequence) {
+        abortConfirmations.onReport(report);
+        // A shard that keeps a receipt has applied only a part of its list.
+        if (report.getTerm() == context.term()
+                && report.getSequence() > channel.acknowledgedSequence
+                && report.getCopiesList().stream().noneMatch(CopyReport::hasAwaitedShard)) {
             channel.acknowledgedSequence = report.getSequence();
             channel.progressMs = context.getNowMs();
             context.laggingShards().remove(shard);
@@ -208,7 +215,12 @@ public final class DirectiveSender {
             channel.sequence++;
             channel.message = Envelope.newBuilder()
                     .setDirective(Directives.createDirective(
-                            context, shard, channel.sequence, checksumMarker, channel.copies))
+                            context,
+                            shard,
+                            channel.sequence,
+                            checksumMarker,
+                            channel.copies,
+                            abortConfirmations.getConfirmedMoveIds(shard)))
                     .build();
             channel.builtMs = context.getNowMs();
             channel.resendCount = 0;

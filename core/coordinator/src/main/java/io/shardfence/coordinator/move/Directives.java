@@ -11,12 +11,17 @@ import io.shardfence.protocol.wire.RestoreRecord;
 import io.shardfence.protocol.wire.Topology;
 import java.util.Collection;
 
-/** Derives a shard's list from applied state. Only the checksum marker, the freeze phase, the throttle and the deferral of catch-up come from the leader's memory. */
+/** Derives a shard's list from applied state. Only the checksum marker, the freeze phase, the confirmed aborts, the throttle and the deferral of catch-up come from the leader's memory. */
 final class Directives {
     private Directives() {}
 
     static Directive createDirective(
-            LeaderContext context, int shard, long sequence, long checksumMarker, Collection<TrackedCopy> copies) {
+            LeaderContext context,
+            int shard,
+            long sequence,
+            long checksumMarker,
+            Collection<TrackedCopy> copies,
+            Collection<Long> confirmedAborts) {
         Topology topology = context.state().getTopology();
         Directive.Builder directive = Directive.newBuilder()
                 .setShard(shard)
@@ -27,6 +32,8 @@ final class Directives {
                 .addAllDecisions(context.state()
                         .decisions
                         .listDecisions(context.reports().getReport(shard).getDecision()))
+                .setKeepsInheritedReceipts(context.rules().keepsInheritedReceipts())
+                .addAllConfirmedAborts(confirmedAborts)
                 .setTimeUs(context.state().getTimeUs())
                 .setHistoryNumber(topology.getHistoryNumber())
                 .setCoordinatorNode(context.env().nodeId())

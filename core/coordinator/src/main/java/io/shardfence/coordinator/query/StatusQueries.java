@@ -4,6 +4,7 @@ import io.shardfence.coordinator.context.DailySchedule;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.context.QueryTask;
 import io.shardfence.coordinator.context.ServerStates;
+import io.shardfence.coordinator.move.AbortConfirmations;
 import io.shardfence.coordinator.move.DirectiveSender;
 import io.shardfence.coordinator.move.MoveTracker;
 import io.shardfence.coordinator.move.TrackedCopy;
@@ -214,6 +215,10 @@ public record StatusQueries(
         Optional<String> blockedFormation = explainBlockedFormation();
         if (blockedFormation.isPresent()) {
             return blockedFormation;
+        }
+        Optional<String> keptReceipt = AbortConfirmations.describeWait(context);
+        if (keptReceipt.isPresent()) {
+            return keptReceipt;
         }
         if (status.getUnavailableShardCount() > 0) {
             boolean isStopUnacknowledged =

@@ -18,11 +18,12 @@ import io.shardfence.protocol.wire.ShardInventory;
 import io.shardfence.protocol.wire.Topology;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -34,6 +35,9 @@ import org.roaringbitmap.RoaringBitmap;
 record RecoveredMap(ByteString owners, FinishRecovery finish) {
     private static final int MAX_LISTED_RANGE_COUNT = 1_000;
 
+    /** Outdated coordinators reuse the ids of lost moves, but only on shards that have not seen those. */
+    private record MoveKey(long moveId, int donor, int recipient) {}
+
     /** {@code inventories} has every shard that is not forming, none with more chunks than {@code topology}. */
     static Progress<RecoveredMap> assemble(Topology topology, Map<Integer, ShardInventory> inventories) {
         List<RoaringBitmap> claims = topology.getShardsList().stream()
@@ -42,7 +46,7 @@ record RecoveredMap(ByteString owners, FinishRecovery finish) {
                 .toList();
         FinishRecovery.Builder finish = FinishRecovery.newBuilder();
         inventories.values().forEach(inventory -> mergeCounters(finish, inventory));
-        decideMoves(inventories, finish);
+        decideMoves(topology.getChunkCount(), inventories, finish);
         for (CopyRecord move : finish.getCommittedMovesList()) {
             RoaringBitmap chunks = toBitmap(move.getBoundsList(), 1);
             claims.get(move.getDonor()).andNot(chunks);
@@ -101,39 +105,46 @@ record RecoveredMap(ByteString owners, FinishRecovery finish) {
         }
     }
 
-    /** No split precedes the close of a committed move, so the ranges of such a move refer to the present chunk count. */
-    private static void decideMoves(Map<Integer, ShardInventory> inventories, FinishRecovery.Builder finish) {
-        Map<Long, CopyDirective> appliedByMove = new TreeMap<>();
-        Set<Long> receiptedMoves = new TreeSet<>();
-        Set<Long> unappliedMoves = new TreeSet<>();
+    /**
+     * Outdated coordinators may have split the chunks after they lost a commit. A shard with a receipt defers that split, so the
+     * ranges of a move are taken from that shard, and scaled from its chunk count to {@code chunkCount}.
+     */
+    private static void decideMoves(
+            int chunkCount, Map<Integer, ShardInventory> inventories, FinishRecovery.Builder finish) {
+        Map<MoveKey, Long> mapVersionsByAppliedMove = new LinkedHashMap<>();
+        Map<MoveKey, CopyRecord.Builder> receiptedMoves = new LinkedHashMap<>();
+        Set<MoveKey> unappliedMoves = new LinkedHashSet<>();
         for (ShardInventory inventory : inventories.values()) {
             for (InventoryCopy copy : inventory.getCopiesList()) {
-                long moveId = copy.getDirective().getMoveId();
+                CopyDirective move = copy.getDirective();
+                MoveKey key = new MoveKey(move.getMoveId(), move.getDonor(), move.getRecipient());
                 if (copy.getState() == CopyState.COPY_STATE_APPLIED) {
-                    appliedByMove.put(moveId, copy.getDirective());
-                } else if (moveId != 0) {
-                    unappliedMoves.add(moveId);
+                    mapVersionsByAppliedMove.put(key, move.getMapVersion());
+                } else if (move.getMoveId() != 0) {
+                    unappliedMoves.add(key);
                 }
                 if (copy.getState() == CopyState.COPY_STATE_FROZEN
                         || copy.getState() == CopyState.COPY_STATE_PREPARED) {
-                    receiptedMoves.add(moveId);
+                    int factor = chunkCount / inventory.getFence().getChunkCount();
+                    receiptedMoves.put(key, toCopyRecord(move, factor));
                 }
             }
         }
-        appliedByMove.keySet().retainAll(receiptedMoves);
-        appliedByMove.values().forEach(move -> finish.addCommittedMoves(toCommittedMove(move)));
-        finish.setAbortedMoveCount(unappliedMoves.size() - appliedByMove.size());
+        receiptedMoves.keySet().retainAll(mapVersionsByAppliedMove.keySet());
+        receiptedMoves.forEach((key, move) -> finish.addCommittedMoves(
+                move.setMapVersion(Objects.requireNonNull(mapVersionsByAppliedMove.get(key)))));
+        finish.setAbortedMoveCount(unappliedMoves.size() - receiptedMoves.size());
     }
 
-    private static CopyRecord.Builder toCommittedMove(CopyDirective move) {
+    private static CopyRecord.Builder toCopyRecord(CopyDirective move, int factor) {
         CopyRecord.Builder record = CopyRecord.newBuilder()
                 .setCopyId(move.getCopyId())
                 .setMoveId(move.getMoveId())
                 .setDonor(move.getDonor())
                 .setRecipient(move.getRecipient())
-                .setMapVersion(move.getMapVersion())
                 .setStarted(true);
-        move.getRangesList().forEach(range -> record.addBounds(range.getStart()).addBounds(range.getEnd()));
+        move.getRangesList()
+                .forEach(range -> record.addBounds(range.getStart() * factor).addBounds(range.getEnd() * factor));
         return record;
     }
 

@@ -61,6 +61,11 @@ public class CoordinatorRules {
         return acceptedCount >= Groups.getQuorumSize(witnessCount);
     }
 
+    /** An earlier leadership may have committed a move in an entry that this one has lost. Race: inherited-receipt-is-dropped. */
+    public boolean keepsInheritedReceipts() {
+        return true;
+    }
+
     /** A command whose id is recorded changes nothing. Race: retry-runs-twice. */
     public boolean isReplayedWhenRecorded(Command command) {
         return true;

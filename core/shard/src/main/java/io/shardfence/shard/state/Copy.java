@@ -35,6 +35,10 @@ public final class Copy {
     PrepareMove prepare;
     long byteCount;
     long batchCount;
+    /** The last move for which the shard has issued its receipt to more than one leadership. */
+    long inheritedMoveId;
+
+    boolean awaitsAbortConfirmation;
     /** When this replica applied or restored the freeze. It is local, and decides nothing. */
     long freezeTimeMs;
     /** Local, and only for estimates and pacing: by how much writes have made the chunks grow. */
@@ -57,6 +61,8 @@ public final class Copy {
         prepare = stored.getPrepare();
         byteCount = stored.getByteCount();
         batchCount = stored.getBatchCount();
+        inheritedMoveId = stored.getInheritedMoveId();
+        awaitsAbortConfirmation = stored.getAwaitsAbortConfirmation();
     }
 
     public long getId() {
@@ -86,6 +92,15 @@ public final class Copy {
 
     public boolean isFrozen() {
         return state == CopyState.COPY_STATE_FROZEN;
+    }
+
+    /** Returns whether the last directive has ended the copy's move, but the shard keeps its receipt. */
+    public boolean awaitsAbortConfirmation() {
+        return awaitsAbortConfirmation;
+    }
+
+    boolean hasReceipt() {
+        return isFrozen() || state == CopyState.COPY_STATE_PREPARED;
     }
 
     /** Returns the donor's count of changes to the copy's chunks. It is the freeze position while they are frozen. */
@@ -172,6 +187,8 @@ public final class Copy {
                 .setPrepare(prepare)
                 .setByteCount(byteCount)
                 .setBatchCount(batchCount)
+                .setInheritedMoveId(inheritedMoveId)
+                .setAwaitsAbortConfirmation(awaitsAbortConfirmation)
                 .build();
     }
 }

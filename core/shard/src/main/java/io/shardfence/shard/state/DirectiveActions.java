@@ -36,7 +36,10 @@ public final class DirectiveActions {
             state.ownership.assign(
                     new Extent(initial.getStart(), initial.getEnd(), state.shard, state.rules.getStorageId(0), 0));
         }
-        state.raiseFence(directive);
+        // A kept receipt holds its chunks under their present indexes, so new copies and a split wait for a later list.
+        boolean keepsReceipts = InheritedReceipts.markKeptReceipts(state, directive);
+        int chunkCount = keepsReceipts ? state.getFence().getChunkCount() : directive.getChunkCount();
+        state.raiseFence(directive, chunkCount);
         // Commits and drops come first: a new copy in the same list may involve the chunks that they free.
         for (CopyDirective listed : directive.getCopiesList()) {
             if (listed.getPhase() == MovePhase.MOVE_PHASE_COMMITTED) {
@@ -45,9 +48,11 @@ public final class DirectiveActions {
         }
         state.adoptChecksumMarker(directive);
         dropAbsentCopies(directive);
-        state.splitChunks(directive.getChunkCount());
+        state.splitChunks(chunkCount);
         for (CopyDirective listed : directive.getCopiesList()) {
-            if (listed.getPhase() != MovePhase.MOVE_PHASE_COMMITTED) {
+            Copy known = state.copies.findById(listed.getCopyId());
+            boolean isDeferred = known == null ? keepsReceipts : known.awaitsAbortConfirmation;
+            if (listed.getPhase() != MovePhase.MOVE_PHASE_COMMITTED && !isDeferred) {
                 updateCopy(listed);
             }
         }
@@ -103,7 +108,7 @@ public final class DirectiveActions {
         var listedIds = new LongLinkedOpenHashSet(directive.getCopiesCount());
         directive.getCopiesList().forEach(listed -> listedIds.add(listed.getCopyId()));
         for (Copy copy : new ArrayList<>(state.copies.getAll())) {
-            if (!listedIds.contains(copy.getId())) {
+            if (!listedIds.contains(copy.getId()) && !copy.awaitsAbortConfirmation) {
                 dropCopy(copy);
             }
         }

@@ -335,6 +335,9 @@ public final class ShardState {
                 .setState(copy.state)
                 .setByteCount(copy.byteCount)
                 .setBatchCount(copy.batchCount);
+        if (copy.awaitsAbortConfirmation) {
+            report.setAwaitedShard(copy.outgoing ? copy.directive.getRecipient() : copy.directive.getDonor());
+        }
         if (copy.isFrozen()) {
             report.setFreezePosition(copy.changeCount).setLastChange(copy.lastChange);
         } else if (copy.state == CopyState.COPY_STATE_PREPARED && copies.findGap(copy.getId()) != null) {
@@ -381,7 +384,8 @@ public final class ShardState {
         fence = replacement;
     }
 
-    void raiseFence(Directive directive) {
+    /** The fence gets {@code chunkCount}, which is below that of {@code directive} while the shard defers a split. */
+    void raiseFence(Directive directive, int chunkCount) {
         markCheckpointChanged();
         if (!isInitialized()) {
             space = new ChunkSpace(directive.getChunkCount());
@@ -392,6 +396,8 @@ public final class ShardState {
         int clusterVersion = Math.max(fence.getClusterVersion(), directive.getClusterVersion());
         fence = directive.toBuilder()
                 .clearCopies()
+                .clearConfirmedAborts()
+                .setChunkCount(chunkCount)
                 .setClusterVersion(clusterVersion)
                 .build();
         env.version().activateVersion(getClusterVersion());

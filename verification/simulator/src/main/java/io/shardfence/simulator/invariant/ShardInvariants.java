@@ -85,7 +85,7 @@ public final class ShardInvariants implements ClusterObserver {
                             state.getSpace().chunkCount()));
             checkServedChunks(state, newest.ownedChunks);
             if (accepted) {
-                checkListedCopies(state.getShard(), entry.getDirective(), copies);
+                checkListedCopies(state, entry.getDirective(), copies);
             }
             checkStoppedOwnership(state.getShard(), newest);
         }
@@ -123,15 +123,17 @@ public final class ShardInvariants implements ClusterObserver {
     }
 
     /** The product only logs a directive that contradicts the shard's state, and lets the move stall. */
-    private static void checkListedCopies(int shard, Directive directive, Map<Long, CopyStatus> copies) {
+    private static void checkListedCopies(ShardState state, Directive directive, Map<Long, CopyStatus> copies) {
+        boolean defersNewCopies = state.getCopies().getAll().stream().anyMatch(Copy::awaitsAbortConfirmation);
         for (CopyDirective listed : directive.getCopiesList()) {
             CopyStatus status = copies.get(listed.getCopyId());
-            if (status == null
-                    || (listed.getPhase() == MovePhase.MOVE_PHASE_COMMITTED
-                            && status.state() != CopyState.COPY_STATE_APPLIED)) {
+            boolean isApplied = listed.getPhase() == MovePhase.MOVE_PHASE_COMMITTED
+                    ? status != null && status.state() == CopyState.COPY_STATE_APPLIED
+                    : status != null || defersNewCopies;
+            if (!isApplied) {
                 throw new Violation(
                         "DirectivesApply",
-                        "shard " + shard + " has " + status + " after " + Timeline.formatMessage(listed));
+                        "shard " + state.getShard() + " has " + status + " after " + Timeline.formatMessage(listed));
             }
         }
     }

@@ -42,25 +42,32 @@ final class ShardTranslator {
 
     private void translateDirective(ShardState state, Directive directive) {
         trace.advanceTerm(directive.getTerm());
-        for (CopyDirective listed : directive.getCopiesList()) {
-            if (listed.getPhase() != MovePhase.MOVE_PHASE_COMMITTED) {
-                trace.addEvent(Kind.LIST_COPY, trace.copies.getIndex(listed.getCopyId()));
-            }
-            if (listed.getMoveId() != 0) {
-                trace.addEvent(Kind.LIST_MOVE, trace.moves.getIndex(listed.getMoveId()), toModelPhase(listed));
-            }
+        directive.getCopiesList().forEach(this::listCopy);
+        if (state.getCopies().getAll().stream().anyMatch(Copy::awaitsAbortConfirmation)) {
+            trace.addEvent(Kind.DEFER_DIRECTIVE, state.getShard(), directive.getTerm(), directive.getSequence());
+            state.getCopies().getAll().forEach(copy -> listCopy(copy.getDirective()));
         }
         trace.addEvent(Kind.APPLY_DIRECTIVE, state.getShard(), directive.getTerm(), directive.getSequence());
 
-        int ownedChunks = state.getOwnership().getOwnedExtents(0, directive.getChunkCount()).stream()
-                .mapToInt(extent -> trace.toChunkSet(extent.start(), extent.end(), directive.getChunkCount()))
+        int chunkCount = state.getSpace().chunkCount();
+        int ownedChunks = state.getOwnership().getOwnedExtents(0, chunkCount).stream()
+                .mapToInt(extent -> trace.toChunkSet(extent.start(), extent.end(), chunkCount))
                 .sum();
         int frozenChunks = state.getCopies().getAll().stream()
                 .filter(Copy::isFrozen)
                 .flatMap(copy -> copy.getRanges().stream())
-                .mapToInt(range -> trace.toChunkSet(range.getStart(), range.getEnd(), directive.getChunkCount()))
+                .mapToInt(range -> trace.toChunkSet(range.getStart(), range.getEnd(), chunkCount))
                 .sum();
         trace.addEvent(Kind.EXPECT_SHARD_STATE, state.getShard(), ownedChunks, frozenChunks);
+    }
+
+    private void listCopy(CopyDirective listed) {
+        if (listed.getPhase() != MovePhase.MOVE_PHASE_COMMITTED) {
+            trace.addEvent(Kind.LIST_COPY, trace.copies.getIndex(listed.getCopyId()));
+        }
+        if (listed.getMoveId() != 0) {
+            trace.addEvent(Kind.LIST_MOVE, trace.moves.getIndex(listed.getMoveId()), toModelPhase(listed));
+        }
     }
 
     private void translateCopyRequest(ShardState state, CopyRequest request, boolean accepted) {
