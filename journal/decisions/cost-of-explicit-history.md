@@ -22,6 +22,26 @@ Each table is from one 32-core AMD EPYC virtual machine that ran nothing else. T
 
 Only the two rates of moves and the write p99 when stopped have ranges that do not overlap. The host delayed 0.6.2 more, so the true costs may be higher.
 
+## Full chunks of JSON rows
+
+A driver that is not in this repository imported 672 MiB of JSON payments into three of six shards on six servers, updated 2% of them, and let the balancer move 308 to 336 MiB under 900 writes a second.
+CPU time is that of all nodes and includes the compactions afterwards; for moves it is net of the load's own. Each run then compared about 10,000 evenly spaced rows, of 1.5 million, and found none wrong.
+
+| Figure | 0.6.2 (934aa36c) | b3a79884 | Change of the median |
+|---|---|---|---|
+| Moves, MiB/s | 273; 274; 266 | 243; 268; 248 | -9% |
+| Moves, CPU-s/GiB | 61; 68; 65 | 96; 139; 95 | +49% |
+| Write p99 meanwhile, ms | 23; 25; 27 | 29; 28; 44 | +4 |
+| Import, MiB/s | 39; 48; 35 | 36; 40; 40 | +3% |
+| Import, CPU-s/GiB | 169; 141; 180 | 260; 205; 201 | +21% |
+| Import, bytes read from disk for each byte | 2.0; 2.0; 2.0 | 3.3; 3.0; 3.2 | +62% |
+
+The moves last only 1.2 to 1.4 s, so their rate is rough. Most of their added CPU time is in the `state-reclaim` threads (6 to 8 s before, 10 to 14 s now), and in the worst run also in a compaction.
+The import's is mostly in RocksDB's compactions and flushes, and a flush now reads about as much as the rows' size. Neither was profiled further.
+
+A first attempt with 1 GiB is void. The driver omitted the updates that its check expects, so 0.6.2 showed exactly those 214 sampled rows as wrong, and the newer build exceeded the driver's timeout of 65 s three times, where 0.6.2 took about 61 s.
+In one of those runs its `state-export` threads used 20 s during the moves, against 6 to 7 s in 0.6.2. That did not recur with 672 MiB.
+
 ## Slower stops beside 400 server processes
 
 `scripts/measure-large-start` gave stops of 0.2 to 1.0 s on a5406dcd, and of 0.6 to 2.2 s on 1440db5e, on another machine of the same type.
