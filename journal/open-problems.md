@@ -97,6 +97,7 @@ Since 0.5.0, the fixes have [cost](../docs/benchmarks.md#one-build-against-anoth
 - [The final check](decisions/final-check-0.6.2.md) lists what it left out. An [independent check](decisions/independent-check-0.5.md) with GiB of rows last ran on f197680d, before 0.5.0.
 - The comparison of builds was measured for 0.6.2 only on `archive`. The window for catching up and the floor of a link's window were not timed alone.
 - No run on 1,000 machines, on AArch64, under a real cgroup limit, or under systemd with the new unit.
+- No test fails if the `snapshot` command [omits its check](decisions/test-change-review-0.7.md) of the shard's entries.
 - Seen once: the process of a paused server vanished during a [check of RESP](decisions/check-0.7-resp.md).
 - The comparison of learners, the confirmation of backups and the checks of long commands have no model. Formation permits are argued, not model-checked. The model of table files has no change of members.
 - That a revocation ends with a membership change is argued, not model-checked.

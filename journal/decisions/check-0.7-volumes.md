@@ -48,4 +48,4 @@ Not tested: TLS, a full disk in the window, hundreds of servers, and snapshots o
 ## Unexplained
 
 `guarantees/volume_restore.py` failed once in a full test run that overloaded the machine. The command had exited 0, and then reads of the two shards with three restored replicas returned `UNAVAILABLE` ("no reachable leader").
-A RESP request waits 1.8 s, and the case reads once, so an election after the third replica's return would explain it. A lasting outage is not ruled out. Eight more restores of that case passed, and the case now repeats a read that got an error, so it still fails on a lasting outage and on the first wrong value.
+A RESP request waits 1.8 s, and the case reads once, so an election after the third replica's return would explain it. A lasting outage is not ruled out. Eight more restores of that case passed, and the case now makes up to five attempts of a read that is `UNAVAILABLE`, so it still fails on a lasting outage and on the first wrong value.

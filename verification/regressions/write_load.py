@@ -10,17 +10,17 @@ from blackbox.clients.resp import ErrorReply
 from regressions.cluster import Cluster
 from regressions.verdicts import check_promise, poll_until
 
-BATCH_INTERVAL_S = 0.05
 INSERTS_PER_BATCH = 5
-UPDATES_PER_BATCH = 20
 READ_TIMEOUT_S = 60
 
 
 class WriteLoad:
     """Each write of a key has a higher version, so a row must lie between its last acknowledged and its last sent one."""
 
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, cluster: Cluster, updates_per_batch: int = 20, batch_interval_s: float = 0.05) -> None:
         self.cluster = cluster
+        self.updates_per_batch = updates_per_batch
+        self.batch_interval_s = batch_interval_s
         self.acknowledged_versions: dict[str, int] = {}
         self.sent_versions: dict[str, int] = {}
         self.acknowledged_write_count = 0
@@ -38,11 +38,12 @@ class WriteLoad:
 
     def write_batches(self, finished: threading.Event) -> None:
         for server in itertools.cycle(self.cluster.list_names("server")):
-            if finished.wait(BATCH_INTERVAL_S):
+            if finished.wait(self.batch_interval_s):
                 return
             version = max(self.sent_versions.values(), default=0) + 1
             key_count = len(self.sent_versions) + INSERTS_PER_BATCH
-            updated = [(version * UPDATES_PER_BATCH + offset) % key_count for offset in range(UPDATES_PER_BATCH)]
+            offsets = range(self.updates_per_batch)
+            updated = [(version * self.updates_per_batch + offset) % key_count for offset in offsets]
             keys = [f"key:{index}" for index in sorted({*updated, *range(len(self.sent_versions), key_count)})]
             self.sent_versions.update(dict.fromkeys(keys, version))
             replies = self.cluster.execute_pipeline([("SET", key, str(version), "GET") for key in keys], server)

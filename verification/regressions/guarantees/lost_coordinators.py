@@ -20,7 +20,7 @@ ROUNDS = [
 
 def run_case(cluster: Cluster) -> None:
     cluster.start_cluster("--coordinators 3 --servers 4 --shards 4 --chunks 4096")
-    load = WriteLoad(cluster)
+    load = WriteLoad(cluster, updates_per_batch=500, batch_interval_s=0.02)
     with load.run_in_background():
         wait_until(lambda: len(load.acknowledged_versions) >= MIN_ROW_COUNT, "the first writes")
         for number, (disks, fault) in enumerate(ROUNDS):

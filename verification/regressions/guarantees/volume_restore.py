@@ -8,11 +8,13 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from threading import Event
 
+from blackbox.clients.resp import ErrorReply
 from regressions.cluster import Cluster
 from regressions.verdicts import check_promise, wait_until
 
 DEAD_SERVER = "server-4"
 BATCH_ROW_COUNT = 50
+MAX_READ_ATTEMPT_COUNT = 5
 
 # The copy of a paused process's directory stands in for an atomic snapshot. The arguments are PID SOURCE TARGET, repeated.
 COPY_SCRIPT = """
@@ -76,18 +78,20 @@ def restore_volumes(cluster: Cluster, names: list[str]) -> str:
     return str(outcome["history_id"])
 
 
-def read_values(cluster: Cluster, keys: list[str]) -> list[str | None]:
-    """Returns each key's first reply that is no error. An election can fail a read at any time, and a lasting outage times out."""
-    values: dict[str, str | None] = {}
-
-    def read_missing_values() -> bool:
-        missing_keys = [key for key in keys if key not in values]
-        replies = cluster.execute_pipeline([("GET", key) for key in missing_keys])
-        values.update((key, reply) for key, reply in zip(missing_keys, replies) if reply is None or isinstance(reply, str))
-        return len(values) == len(keys)
-
-    wait_until(read_missing_values, "a value or its absence for every key")
-    return [values[key] for key in keys]
+def read_values(cluster: Cluster, keys: list[str]) -> list[object]:
+    """Repeats a read that is UNAVAILABLE a few times, because an election can fail a read at any time."""
+    replies: dict[str, object] = {}
+    pending_keys = keys
+    for _attempt in range(MAX_READ_ATTEMPT_COUNT):
+        replies.update(zip(pending_keys, cluster.execute_pipeline([("GET", key) for key in pending_keys])))
+        pending_keys = [
+            key
+            for key, reply in replies.items()
+            if isinstance(reply, ErrorReply) and reply.message.startswith("UNAVAILABLE")
+        ]
+        if not pending_keys:
+            break
+    return [replies[key] for key in keys]
 
 
 def run_case(cluster: Cluster) -> None:
