@@ -78,6 +78,9 @@ Since 0.4.0:
 
 Since 0.5.0, the fixes have [cost](../docs/benchmarks.md#one-build-against-another) about a tenth of peak writes and a third of the moves of tiny chunks. In 0.6.0, before the log's second sync, that was 11% and 9%.
 
+Since 0.6.2, the safety fixes have [cost](decisions/cost-of-explicit-history.md) a quarter of the moves of tiny chunks, 49% more CPU time for moves of JSON rows, and 21% for imports.
+Stops among 400 processes took about 1 s, against 0.2 s before nodes were verified, on another saturated machine. The cause is unknown.
+
 ## Not built
 
 - A server's logic uses one core, and `runtime/server` still depends on `verification/fakes`.
