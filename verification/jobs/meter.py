@@ -1,0 +1,101 @@
+"""Measures the time, the CPU time, the disk bytes and the users' latency of jobs."""
+
+import json
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+
+from jobs.cluster import Cluster
+from jobs.counters import Counters, find_busiest_threads, read_counters
+
+MIB = 1 << 20
+GIB = 1 << 30
+PROBE_WRITES_PER_S = 900
+"""Six servers' share of 60,000 writes a second on 400."""
+PROBE_WARMUP_S = 3
+BASELINE_S = 4
+QUIET_INTERVAL_S = 2
+QUIET_BYTES = 4 * MIB
+MAX_COMPACTION_WAIT_S = 60
+
+
+@dataclass
+class Result:
+    job: str
+    start_unix_s: float
+    duration_s: float
+    figures: dict[str, float] = field(default_factory=dict)
+    cpu_s_by_thread: dict[str, float] = field(default_factory=dict)
+
+
+class Meter:
+    def __init__(self, cluster: Cluster) -> None:
+        self.cluster = cluster
+        self.results: list[Result] = []
+        self.probe: subprocess.Popen[bytes] | None = None
+        self.baseline_cores = 0.0
+
+    def read_counters(self) -> Counters:
+        return read_counters(self.cluster.pids.values())
+
+    @contextmanager
+    def run_probe(self) -> Iterator[None]:
+        """Writes during the block, and then adds the latencies to the results."""
+        command = self.cluster.build.create_driver_command("probe", self.cluster.file.path, PROBE_WRITES_PER_S)
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) as self.probe:
+            time.sleep(PROBE_WARMUP_S)
+            yield
+            samples = json.loads(self.probe.communicate()[0].splitlines()[-1])
+        self.probe = None
+        for result in self.results:
+            selected = [s for s in samples if 0 <= s["dueUnixMs"] / 1000 - result.start_unix_s <= result.duration_s]
+            if latencies_ms := sorted(sample["latencyUs"] / 1000 for sample in selected):
+                result.figures["p99_ms"] = latencies_ms[len(latencies_ms) * 99 // 100]
+                result.figures["max_ms"] = latencies_ms[-1]
+                result.figures["failed"] = sum(sample["failed"] for sample in selected)
+
+    def set_probe_enabled(self, enabled: bool) -> None:
+        if self.probe and self.probe.stdin:
+            self.probe.stdin.write(b"1" if enabled else b"0")
+
+    def wait_for_compactions(self, min_wait_s: float) -> None:
+        """Pauses the probe, whose writes would hide the end of the compactions."""
+        self.set_probe_enabled(False)
+        time.sleep(max(0, min_wait_s - QUIET_INTERVAL_S))
+        for _ in range(MAX_COMPACTION_WAIT_S // QUIET_INTERVAL_S):
+            before = self.read_counters()
+            time.sleep(QUIET_INTERVAL_S)
+            if self.read_counters().written_bytes - before.written_bytes < QUIET_BYTES:
+                break
+        self.set_probe_enabled(True)
+
+    def measure_baseline(self) -> None:
+        """Measures the nodes under the probe alone. Later jobs subtract that CPU time."""
+        before = self.read_counters()
+        time.sleep(BASELINE_S)
+        self.baseline_cores = (self.read_counters().node_cpu_s - before.node_cpu_s) / BASELINE_S
+        self.results.append(Result("idle", before.unix_s, BASELINE_S))
+
+    def measure_job(self, job: str, run_job: Callable[[], float], min_compaction_wait_s: float = 0) -> None:
+        """`run_job` returns the logical bytes that it processed. The costs include the compactions after it."""
+        before = self.read_counters()
+        start_unix_s = time.time()
+        logical_bytes = run_job()
+        duration_s = time.time() - start_unix_s
+        if min_compaction_wait_s:
+            self.wait_for_compactions(min_compaction_wait_s)
+        after = self.read_counters()
+        node_cpu_s = after.node_cpu_s - before.node_cpu_s - self.baseline_cores * duration_s
+        figures = {
+            "MiB": logical_bytes / MIB,
+            "s": duration_s,
+            "MiB/s": logical_bytes / MIB / duration_s,
+            "cpu/GiB": node_cpu_s * GIB / logical_bytes,
+            "cli/GiB": (after.command_cpu_s - before.command_cpu_s) * GIB / logical_bytes,
+            "read/B": (after.read_bytes - before.read_bytes) / logical_bytes,
+            "write/B": (after.written_bytes - before.written_bytes) / logical_bytes,
+            "log/B": (after.log_written_bytes - before.log_written_bytes) / logical_bytes,
+        }
+        self.results.append(Result(job, start_unix_s, duration_s, figures, find_busiest_threads(before, after, 6)))
