@@ -54,7 +54,9 @@ public final class JobText {
         int percent = (int)
                 (progress.getBytesTotal() > 0
                         ? 100 * progress.getBytesDone() / progress.getBytesTotal()
-                        : 100L * progress.getChunksDone() / Math.max(1, progress.getChunksTotal()));
+                        : 100L
+                                * (progress.getChunksDone() + progress.getItemsDone())
+                                / Math.max(1, progress.getChunksTotal() + progress.getItemsTotal()));
         int filledWidth = Math.min(BAR_WIDTH, percent * BAR_WIDTH / 100);
         return "[" + "#".repeat(filledWidth) + "-".repeat(BAR_WIDTH - filledWidth) + "] " + percent + "% "
                 + describeProgressAndForecast(job) + ", " + describeState(job);
@@ -72,6 +74,9 @@ public final class JobText {
 
     private static String describeState(Job job) {
         return formatState(job)
+                + (job.hasFailure()
+                        ? ": " + Text.escapeUnprintable(job.getFailure().getReason())
+                        : "")
                 + (job.hasWaitingFor() ? ", waiting for " + Text.escapeUnprintable(job.getWaitingFor()) : "");
     }
 
@@ -80,6 +85,9 @@ public final class JobText {
     }
 
     private static String describeWork(Job job) {
+        if (job.hasRepository()) {
+            return job.getKind() + " " + job.getRepository() + (job.hasStage() ? " (" + job.getStage() + ")" : "");
+        }
         if (job.hasNode()) {
             return "remove node " + job.getNode();
         }
@@ -90,6 +98,10 @@ public final class JobText {
 
     private static String describeProgress(Job job) {
         JobProgress progress = job.getProgress();
+        if (job.hasRepository()) {
+            return progress.getItemsDone() + "/" + progress.getItemsTotal() + " items, "
+                    + Sizes.formatBytes(progress.getBytesDone());
+        }
         return (job.hasNode()
                         ? progress.getReplicasDone() + "/" + progress.getReplicasTotal() + " replicas, "
                         : progress.getChunksDone() + "/" + progress.getChunksTotal() + " chunks, ")

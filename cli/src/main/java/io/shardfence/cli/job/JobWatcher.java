@@ -2,11 +2,13 @@ package io.shardfence.cli.job;
 
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.admin.AdminException;
+import io.shardfence.backup.job.SubmittedJob;
 import io.shardfence.cli.support.Text;
 import io.shardfence.protocol.wire.Job;
-import io.shardfence.protocol.wire.JobState;
+import io.shardfence.protocol.wire.JobResult;
 import java.io.PrintWriter;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** Shows a job's progress: redrawn in place on a terminal, and as occasional lines in a log. */
 public final class JobWatcher {
@@ -25,6 +27,7 @@ public final class JobWatcher {
     private final boolean isTerminal = System.console() != null;
 
     private String shownLine = "";
+    private int printedNoticeCount;
     private long shownNs = System.nanoTime() - LOG_INTERVAL_NS;
 
     public JobWatcher(AdminClient admin, PrintWriter err) {
@@ -34,12 +37,29 @@ public final class JobWatcher {
 
     /** Returns the job once it is committed or aborted. */
     public Job awaitEnd(String jobId) throws InterruptedException {
+        return awaitEnd(jobId, () -> admin.getJob(jobId));
+    }
+
+    /** Prints the notices of a repository job until it ends. Throws an {@link AdminException} unless it commits. */
+    public JobResult awaitResult(SubmittedJob job) throws InterruptedException {
+        return SubmittedJob.requireResult(awaitEnd(job.getId(), () -> printNotices(job.pollJob())));
+    }
+
+    private Job printNotices(Job job) {
+        for (; printedNoticeCount < job.getNoticesCount(); printedNoticeCount++) {
+            clearProgress();
+            err.println(Text.escapeUnprintable(job.getNotices(printedNoticeCount)));
+        }
+        return job;
+    }
+
+    private Job awaitEnd(String jobId, Supplier<Job> poller) throws InterruptedException {
         try {
-            Job job = admin.getJob(jobId);
-            while (job.getState() != JobState.JOB_STATE_COMMITTED && job.getState() != JobState.JOB_STATE_ABORTED) {
+            Job job = poller.get();
+            while (!job.hasEndTimeUs()) {
                 showProgress(JobText.formatProgressBar(job));
                 Thread.sleep(POLL_INTERVAL_MS);
-                job = admin.getJob(jobId);
+                job = poller.get();
             }
             clearProgress();
             return job;

@@ -37,6 +37,7 @@ import io.shardfence.protocol.wire.PlanReply;
 import io.shardfence.protocol.wire.RecoverCoordinatorsReply;
 import io.shardfence.protocol.wire.RecoverCoordinatorsRequest;
 import io.shardfence.protocol.wire.RecoverReply;
+import io.shardfence.protocol.wire.RepositorySecrets;
 import io.shardfence.protocol.wire.ReshardCommand;
 import io.shardfence.protocol.wire.RestoreVolumesCommand;
 import io.shardfence.protocol.wire.ResumeHistoryCommand;
@@ -210,13 +211,21 @@ public final class AdminClient implements AutoCloseable {
 
     /** Executes any command. The caller in the audit log is the user's name unless {@code command} sets one. */
     public CommandReply executeCommand(Command command) {
+        return executeCommand(command, AdminRequest.newBuilder());
+    }
+
+    /** Begins a repository job, or hands {@code secrets} to the one that has the id of {@code command}. They are not logged. */
+    public CommandReply executeCommand(Command command, RepositorySecrets secrets) {
+        return executeCommand(command, AdminRequest.newBuilder().setJobSecrets(secrets));
+    }
+
+    private CommandReply executeCommand(Command command, AdminRequest.Builder request) {
         Command.Builder stamped =
                 command.toBuilder().setInvocation(ThreadLocalRandom.current().nextLong());
         if (command.getCaller().isEmpty()) {
             stamped.setCaller(getUserName());
         }
-        return sendRequest(AdminRequest.newBuilder().setCommand(stamped).build())
-                .getCommand();
+        return sendRequest(request.setCommand(stamped).build()).getCommand();
     }
 
     /** Makes the leader hand over. The request has no id, so it is not repeated once a coordinator may have it. */

@@ -35,6 +35,7 @@ import io.shardfence.protocol.wire.ClusterSpec;
 import io.shardfence.protocol.wire.CoordinatorIdentity;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.HistoryStatus;
+import io.shardfence.protocol.wire.JobMessage;
 import io.shardfence.protocol.wire.MarkerReport;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
@@ -273,6 +274,7 @@ public final class CoordinatorNode implements Endpoint {
                         message.getHealthProbeReply().getHealth());
             case TOKEN_REDEMPTION -> onTokenRedemption(peer, message.getTokenRedemption());
             case RECOVERY -> recovery.onMessage(peer, message.getRecovery());
+            case JOB -> onJobMessage(peer, message.getJob());
             case RELAY -> onRelay(peer, message.getRelay());
             default -> {}
         }
@@ -375,6 +377,13 @@ public final class CoordinatorNode implements Endpoint {
     private boolean isUnknownNode(int peer) {
         ClusterState state = machine == null ? null : machine.getState();
         return state != null && state.isUnknownNode(peer);
+    }
+
+    private void onJobMessage(int peer, JobMessage message) {
+        Leader leader = getLeader();
+        if (leader != null && peer > 0) {
+            leader.onJobMessage(peer, message);
+        }
     }
 
     private void onTokenRedemption(int peer, TokenRedemption redemption) {

@@ -23,6 +23,7 @@ final class BackupWork {
     private static final int MAX_LOAD_COUNT = 2 * Limits.MAX_SHARD_COUNT;
 
     private final Scheduler scheduler;
+    private final JobSecrets secrets;
     private final Map<BackupQuery, Load> loads = new LinkedHashMap<>();
     private @Nullable BackupWorkers workers;
 
@@ -34,6 +35,11 @@ final class BackupWork {
 
     BackupWork(Scheduler scheduler) {
         this.scheduler = scheduler;
+        secrets = new JobSecrets(scheduler);
+    }
+
+    JobSecrets getSecrets() {
+        return secrets;
     }
 
     void setWorkers(BackupWorkers newWorkers) {

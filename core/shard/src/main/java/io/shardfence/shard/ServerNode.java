@@ -74,6 +74,7 @@ public final class ServerNode implements Endpoint {
     private final ServerContext server;
     private final TransferControl transferControl;
     private final HostedShards shards;
+    private final JobWorker jobWorker;
     private final LeaderWatches leaderWatches;
     private final RaftHost raftHost;
     private final MarkerKeeper markerKeeper;
@@ -121,6 +122,7 @@ public final class ServerNode implements Endpoint {
         leaderWatches = new LeaderWatches(server.replies());
         transferControl = new TransferControl(server);
         shards = new HostedShards(server);
+        jobWorker = new JobWorker(server);
         recoveryResponder = new RecoveryResponder(server, shards, history, verification, raftHost.getShutdownTokens());
         stateStore.setCorruptionListener(range -> shards.onCorruption(range, raftHost));
         replicaSizes = new ReplicaSizes(server);
@@ -280,6 +282,7 @@ public final class ServerNode implements Endpoint {
                 onCoordinatorHeartbeat(peer, message.getCoordinatorHeartbeat());
             }
             case RECOVERY -> recoveryResponder.onMessage(peer, message.getRecovery());
+            case JOB -> jobWorker.onMessage(peer, message.getJob());
             case HEALTH_PROBE -> onHealthProbe(peer, message.getHealthProbe());
             case TOKEN_REDEMPTION -> onTokenRedemption(peer, message.getTokenRedemption());
             case FORMATION_PERMIT -> raftHost.onFormationPermit(message.getFormationPermit());

@@ -13,6 +13,7 @@ import io.shardfence.coordinator.move.TrackedCopy;
 import io.shardfence.coordinator.placement.NodeRemovals;
 import io.shardfence.coordinator.placement.ReplicaMoveSupervisor;
 import io.shardfence.coordinator.query.UpgradeQueries;
+import io.shardfence.coordinator.repository.RepositoryJobs;
 import io.shardfence.coordinator.state.CommandActions;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Outcomes;
@@ -45,6 +46,7 @@ final class CommandHandler {
     private final MoveTracker moves;
     private final CapacityCheck capacity;
     private final NodeRemovals removals;
+    private final RepositoryJobs repositoryJobs;
     private final DeferredTask drainTask;
     /** The maps hold only unanswered calls, which the router bounds. A call passes through them in this order. */
     private final Map<AdminCall, WitnessWait> unwitnessedCalls = new LinkedHashMap<>();
@@ -67,7 +69,9 @@ final class CommandHandler {
             DirectiveSender directives,
             MoveTracker moves,
             CapacityCheck capacity,
-            NodeRemovals removals) {
+            NodeRemovals removals,
+            RepositoryJobs repositoryJobs) {
+        this.repositoryJobs = repositoryJobs;
         this.context = context;
         this.proposer = proposer;
         this.directives = directives;
@@ -211,6 +215,7 @@ final class CommandHandler {
     }
 
     private void onLogged(AdminCall call, CommandReply reply) {
+        repositoryJobs.onCommandLogged(call.getRequest(), reply);
         Command command = call.getRequest().getCommand();
         if (!call.isAnswered() && (WitnessProgress.needsWitnesses(command, reply.getOutcome()) || isDraining(reply))) {
             unwitnessedCalls.put(

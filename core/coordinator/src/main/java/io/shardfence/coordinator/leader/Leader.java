@@ -32,6 +32,7 @@ import io.shardfence.coordinator.query.HealthQueries;
 import io.shardfence.coordinator.query.JobQueries;
 import io.shardfence.coordinator.query.QueryHandler;
 import io.shardfence.coordinator.query.StatusQueries;
+import io.shardfence.coordinator.repository.RepositoryJobs;
 import io.shardfence.coordinator.state.Copy;
 import io.shardfence.coordinator.state.StateListener;
 import io.shardfence.coordinator.volume.SnapshotWindowDriver;
@@ -46,6 +47,7 @@ import io.shardfence.protocol.wire.BeginTerm;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CoordinatorAction;
 import io.shardfence.protocol.wire.Envelope;
+import io.shardfence.protocol.wire.JobMessage;
 import io.shardfence.protocol.wire.MarkerReport;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.ServerHeartbeat;
@@ -69,6 +71,7 @@ public final class Leader implements StateListener {
     private final Proposer proposer;
     private final DirectiveSender directives;
     private final JobDrivers jobs;
+    private final RepositoryJobs repositoryJobs;
     private final MoveTracker moves;
     private final StallMonitor stalls;
     private final RollbackDetector rollbackDetector;
@@ -144,9 +147,10 @@ public final class Leader implements StateListener {
 
         holdExpiry = new HoldExpiry(context, proposer);
         windows = new SnapshotWindowDriver(context, proposer);
-        commands = new CommandHandler(context, proposer, directives, moves, capacity, removals);
+        repositoryJobs = new RepositoryJobs(context, proposer, directives);
+        commands = new CommandHandler(context, proposer, directives, moves, capacity, removals, repositoryJobs);
         stopGrace = new StopGrace(context, moves, commands::submitCall);
-        JobQueries jobQueries = new JobQueries(context, jobs, capacity, removals);
+        JobQueries jobQueries = new JobQueries(context, jobs, capacity, removals, repositoryJobs);
         health = new HealthQueries(context, prober);
         queries = new QueryHandler(
                 context,
@@ -198,6 +202,7 @@ public final class Leader implements StateListener {
         topologyPublisher.close();
         directives.close();
         commands.close();
+        repositoryJobs.close();
     }
 
     public long getTerm() {
@@ -286,6 +291,10 @@ public final class Leader implements StateListener {
     public @Nullable Outcome abandonCall(AdminCall call) {
         Outcome awaitedMarkers = windows.abandonCall(call);
         return awaitedMarkers != null ? awaitedMarkers : commands.abandonCall(windows.wrapCall(call));
+    }
+
+    public void onJobMessage(int server, JobMessage message) {
+        repositoryJobs.onMessage(server, message);
     }
 
     public void onMarkerReport(int node, MarkerReport report) {
@@ -402,6 +411,7 @@ public final class Leader implements StateListener {
         keptCopies.enforceBudget(moves::getTracked);
         stalls.onTick();
         holdExpiry.onTick();
+        repositoryJobs.onTick();
         windows.onTick();
         commands.answerCleanedCalls();
         proposer.logTimeIfNeeded();

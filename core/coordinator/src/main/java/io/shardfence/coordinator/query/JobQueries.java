@@ -9,6 +9,7 @@ import io.shardfence.coordinator.move.JobDriver;
 import io.shardfence.coordinator.move.TransferLimits;
 import io.shardfence.coordinator.move.WaitReasons;
 import io.shardfence.coordinator.placement.NodeRemovals;
+import io.shardfence.coordinator.repository.RepositoryJobs;
 import io.shardfence.coordinator.state.ActiveJob;
 import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.coordinator.state.JobPlan;
@@ -25,11 +26,19 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /** Describes jobs with their live progress, and estimates what a job would move. */
-public record JobQueries(LeaderContext context, JobDrivers drivers, CapacityCheck capacity, NodeRemovals removals) {
+public record JobQueries(
+        LeaderContext context,
+        JobDrivers drivers,
+        CapacityCheck capacity,
+        NodeRemovals removals,
+        RepositoryJobs repositoryJobs) {
     Job describeJob(Job job) {
         ActiveJob active = context.state().jobs.findActive(job.getId());
         if (active == null) {
             return job;
+        }
+        if (active.isRepositoryJob()) {
+            return repositoryJobs.describeJob(active);
         }
         if (active.isNodeRemoval()) {
             return removals.describeJob(active);

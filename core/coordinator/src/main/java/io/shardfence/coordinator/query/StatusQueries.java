@@ -11,6 +11,7 @@ import io.shardfence.coordinator.move.TrackedCopy;
 import io.shardfence.coordinator.move.WaitReasons;
 import io.shardfence.coordinator.placement.PlacementWarnings;
 import io.shardfence.coordinator.space.DiskSpace;
+import io.shardfence.coordinator.state.ActiveJob;
 import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.coordinator.state.Copy;
 import io.shardfence.coordinator.state.HoldLists;
@@ -101,7 +102,7 @@ public record StatusQueries(
         boolean isSettled = !state.isRolledBack() && moves.getAll().isEmpty() && !hasPendingWork;
         boolean balanced = isSettled
                 && unavailableCount == 0
-                && state.jobs.getAllActive().isEmpty()
+                && state.jobs.getAllActive().stream().allMatch(ActiveJob::isRepositoryJob)
                 && IntStream.range(0, topology.getShardsCount()).allMatch(context.reports()::hasChunkSizes);
         status.setMovesCommitted(state.getMovesCommitted())
                 .setBytesMoved(state.getBytesMoved())
@@ -237,7 +238,7 @@ public record StatusQueries(
             return Optional.of("the leader is " + context.getWitnesses().explainWait(0));
         }
         for (Job job : status.getActiveJobsList()) {
-            if (job.hasWaitingFor()) {
+            if (job.hasWaitingFor() && !job.hasRepository()) {
                 return Optional.of("job " + job.getId() + " waits for " + job.getWaitingFor());
             }
         }

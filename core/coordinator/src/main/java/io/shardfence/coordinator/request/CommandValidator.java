@@ -83,6 +83,8 @@ final class CommandValidator {
                         command.getRecordBackup().getEvent() != BackupEvent.UNRECOGNIZED, "event is unknown");
                 problems.checkRange("time_us", command.getRecordBackup().getTimeUs(), 0, Long.MAX_VALUE);
             }
+            case BEGIN_REPOSITORY_JOB ->
+                new RepositoryJobValidator(this, problems).checkJob(command.getBeginRepositoryJob());
             case MAINTENANCE -> {
                 checkName("node", command.getMaintenance().getNode());
                 problems.checkRange("duration_ms", command.getMaintenance().getDurationMs(), 0, MAX_MAINTENANCE_MS);
@@ -143,7 +145,7 @@ final class CommandValidator {
         checkOptionalName("host", host);
     }
 
-    private void checkOptionalName(String field, String name) {
+    void checkOptionalName(String field, String name) {
         if (!name.isEmpty()) {
             checkName(field, name);
         }

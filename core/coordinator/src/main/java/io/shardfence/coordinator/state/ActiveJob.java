@@ -4,6 +4,7 @@ import io.shardfence.protocol.wire.ChunkRange;
 import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.JobRecord;
 import io.shardfence.protocol.wire.JobState;
+import io.shardfence.protocol.wire.RepositoryJobRecord;
 import java.util.OptionalLong;
 
 /** A job that has neither committed nor been aborted. */
@@ -14,14 +15,17 @@ public final class ActiveJob {
 
     private final ChunkRange chunks;
     Job job;
+    RepositoryJobRecord repositoryJob;
 
     ActiveJob(JobRecord record) {
         job = record.getJob();
         chunks = record.getChunks();
+        repositoryJob = record.getRepositoryJob();
     }
 
     JobRecord toRecord() {
-        return JobRecord.newBuilder().setJob(job).setChunks(chunks).build();
+        JobRecord.Builder record = JobRecord.newBuilder().setJob(job).setChunks(chunks);
+        return (isRepositoryJob() ? record.setRepositoryJob(repositoryJob) : record).build();
     }
 
     public String getId() {
@@ -44,6 +48,15 @@ public final class ActiveJob {
 
     public boolean isNodeRemoval() {
         return job.getKind().equals(REMOVE_NODE);
+    }
+
+    public boolean isRepositoryJob() {
+        return repositoryJob.hasCommand();
+    }
+
+    /** Returns the default instance unless this is a repository job. */
+    public RepositoryJobRecord getRepositoryJob() {
+        return repositoryJob;
     }
 
     /** Returns whether the operator paused the job. */

@@ -63,6 +63,7 @@ public final class ClusterState implements CoordinatorView {
     public final RecoveryActions recovery;
     final MoveActions moves;
     final JobActions jobActions;
+    final RepositoryJobActions repositoryJobs;
     private final StateContext context;
     private final String clusterId;
     private Settings settings;
@@ -101,6 +102,7 @@ public final class ClusterState implements CoordinatorView {
         backups = new BackupActions(context, checkpoint);
         moves = new MoveActions(this, context, copies, checkpoint);
         jobActions = new JobActions(this, context);
+        repositoryJobs = new RepositoryJobActions(this, context);
         nodes = new NodeActions(this, context);
         splits = new SplitActions(this, context);
         recovery = new RecoveryActions(this, context, checkpoint);
@@ -279,6 +281,7 @@ public final class ClusterState implements CoordinatorView {
             }
             case CLOSE_MOVE -> ActionResult.of(moves.closeMove(action.getCloseMove()));
             case COMMIT_JOB -> ActionResult.of(jobActions.commitJob(action.getCommitJob()));
+            case JOB_STEP -> ActionResult.of(repositoryJobs.applyStep(action.getJobStep()));
             case STOP -> commands.executeCommand(action.getStop(), action);
             case START -> commands.executeCommand(action.getStart(), action);
             case BEGIN_JOB -> commands.executeCommand(action.getBeginJob(), action);

@@ -136,6 +136,9 @@ public final class HoldActions {
         if (command.getStop().hasReleaseAfterMs()) {
             hold.setReleaseAfterMs(command.getStop().getReleaseAfterMs());
         }
+        if (!action.getHoldJob().isEmpty()) {
+            hold.setJob(action.getHoldJob());
+        }
         if (command.getStop().getVolumeSnapshots()) {
             hold.setVolumeSnapshots(VolumeSnapshots.getDefaultInstance());
         }

@@ -74,7 +74,7 @@ final class JobActions {
 
     boolean commitJob(CommitJob commit) {
         ActiveJob job = state.jobs.findActive(commit.getJob());
-        if (job == null || !state.canOpenMoves(job.getId())) {
+        if (job == null || job.isRepositoryJob() || !state.canOpenMoves(job.getId())) {
             return false;
         }
         return job.isDrain() ? commitDrainIfEmpty(job) : commitReshard(job, commit.getMovesList());
@@ -104,6 +104,14 @@ final class JobActions {
             return createTooLate(id);
         }
         ActiveJob active = state.jobs.findActive(id);
+        if (active != null && active.repositoryJob.getCommitTimeUs() != 0) {
+            context.tracer.hitProbe(CoordinatorProbe.ABORT_TOO_LATE);
+            return createTooLate(id);
+        }
+        if (job.getState() == JobState.JOB_STATE_FAILED
+                && job.getStage().equals(RepositoryJobActions.FAILED_AFTER_COMMIT)) {
+            return createTooLate(id);
+        }
         if (active == null && state.holds.getDrainCount() >= MAX_DRAIN_COUNT) {
             return Outcomes.createRetryable(MAX_DRAIN_COUNT + " commands are already draining");
         }
@@ -130,11 +138,16 @@ final class JobActions {
             }
             return ended.getState() == JobState.JOB_STATE_COMMITTED
                     ? createTooLate(id)
-                    : Outcomes.createRejected("job " + id + " was aborted");
+                    : Outcomes.createRejected("job " + id + (ended.hasFailure() ? " has failed" : " was aborted"));
         }
         if (active.isNodeRemoval() && (update.getBytesPerSecond() != 0 || update.getMaxConcurrentMoves() != 0)) {
             return Outcomes.createRejected(
                     "job " + id + " rebuilds replicas, which only `balancer set --server-rate` limits");
+        }
+        if (active.isRepositoryJob()
+                && (update.hasBytesPerSecond() || update.hasMaxConcurrentMoves() || update.hasLatencyBudgetUs())) {
+            return Outcomes.createRejected(
+                    "job " + id + " has no limits of its own; see `balancer set --latency-budget`");
         }
         Job.Builder job = active.job.toBuilder();
         if (update.hasPaused()) {

@@ -50,6 +50,11 @@ public final class JobTable {
         return Collections.unmodifiableCollection(activeJobs.values());
     }
 
+    /** Returns the active repository jobs, oldest first. */
+    public List<ActiveJob> listRepositoryJobs() {
+        return activeJobs.values().stream().filter(ActiveJob::isRepositoryJob).toList();
+    }
+
     public @Nullable ActiveJob findActive(String id) {
         return activeJobs.get(id);
     }
@@ -105,7 +110,7 @@ public final class JobTable {
 
     private void indexJob(ActiveJob job) {
         activeJobs.put(job.getId(), job);
-        if (!job.isNodeRemoval()) {
+        if (!job.isNodeRemoval() && !job.isRepositoryJob()) {
             chunkJobs.put(job.getId(), job);
         }
     }

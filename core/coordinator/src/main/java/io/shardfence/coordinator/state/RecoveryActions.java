@@ -85,6 +85,7 @@ public final class RecoveryActions {
 
     /** Keeps the audit log, the settings and the ended jobs of coordinators that were rolled back. A lost entry may have ended all else. */
     private ClusterState beginRecovery(BeginRecovery begin) {
+        state.repositoryJobs.failCommittedJobs();
         List.copyOf(state.jobs.getAllActive()).forEach(job -> state.jobs.endJob(job, JobState.JOB_STATE_ABORTED));
         CoordinatorCheckpoint.Builder checkpoint = state.createCheckpoint();
         checkpoint

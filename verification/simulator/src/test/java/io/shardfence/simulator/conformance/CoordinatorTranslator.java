@@ -88,6 +88,7 @@ final class CoordinatorTranslator {
                     MARK_CAUGHT_UP,
                     RECORD_STALL,
                     WINDOW,
+                    JOB_STEP,
                     RECORD_COPY_RATE,
                     RECORD_TIME,
                     REDEEM_TOKEN,

@@ -36,13 +36,13 @@ export function showHolds(status, isCurrent) {
 }
 
 /** @param {Reply} job @returns {string} its kind, and whichever arguments it has */
-function describeWork({ kind, node, shard, range, to: targets }) {
-  return [kind.replaceAll('_', ' '), node, Number.isInteger(shard) && `shard ${shard}`, range, targets?.length && `to ${formatShards(targets)}`].filter(Boolean).join(' ');
+function describeWork({ kind, node, shard, range, to: targets, repository, stage }) {
+  return [kind.replaceAll('_', ' '), node, repository, stage && `(${stage})`, Number.isInteger(shard) && `shard ${shard}`, range, targets?.length && `to ${formatShards(targets)}`].filter(Boolean).join(' ');
 }
 
 /** @param {Reply} progress @returns {HTMLElement} */
 function createProgress(progress) {
-  const unit = progress.replicas_total ? 'replicas' : 'chunks';
+  const unit = ['replicas', 'items'].find((name) => progress[`${name}_total`]) ?? 'chunks';
   const { [`${unit}_done`]: doneCount, [`${unit}_total`]: totalCount, bytes_done: doneBytes, bytes_total: totalBytes } = progress;
   const bar = createElement('progress', { value: String(totalBytes ? doneBytes / totalBytes : doneCount / Math.max(1, totalCount)) });
   return createElement('span', {}, bar, doneCount, ' of ', totalCount, ` ${unit}\n${formatBytes(doneBytes)} of ${formatBytes(totalBytes)}`);

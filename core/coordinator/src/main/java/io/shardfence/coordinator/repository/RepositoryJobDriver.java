@@ -1,0 +1,20 @@
+package io.shardfence.coordinator.repository;
+
+import io.shardfence.protocol.wire.Job;
+
+/**
+ * Advances one repository job during one leadership. Each new leader, and each resumption after a pause, creates a new driver, which
+ * must continue from {@link RunningJob#getRecord} alone. It runs on the logic thread.
+ */
+public interface RepositoryJobDriver {
+    /** Runs at each tick and after each applied entry, while {@link RunningJob#canAdvance} is true. */
+    void advanceJob();
+
+    /**
+     * Runs at each tick after the job has ended during this leadership, until it returns true. A failover skips it, so no safety rule may
+     * depend on it.
+     */
+    default boolean cleanUp(Job ended) {
+        return true;
+    }
+}

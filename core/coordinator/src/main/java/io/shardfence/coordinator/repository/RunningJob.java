@@ -1,0 +1,193 @@
+package io.shardfence.coordinator.repository;
+
+import io.shardfence.coordinator.context.LeaderContext;
+import io.shardfence.coordinator.context.Proposer;
+import io.shardfence.coordinator.state.ActionResult;
+import io.shardfence.coordinator.state.ActiveJob;
+import io.shardfence.coordinator.state.CommandActions;
+import io.shardfence.protocol.Repositories;
+import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.CoordinatorAction;
+import io.shardfence.protocol.wire.Job;
+import io.shardfence.protocol.wire.JobProgress;
+import io.shardfence.protocol.wire.JobResult;
+import io.shardfence.protocol.wire.JobStep;
+import io.shardfence.protocol.wire.Outcome;
+import io.shardfence.protocol.wire.RepositoryAccess;
+import io.shardfence.protocol.wire.RepositoryJobRecord;
+import io.shardfence.protocol.wire.StopCommand;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A driver's access to its job: the logged record, the steps that change it, and the progress that only this leader knows. */
+public final class RunningJob {
+    private static final int MAX_TEXT_LENGTH = 2_048;
+
+    private final LeaderContext context;
+    private final Proposer proposer;
+    private final SecretDistributor secrets;
+    private final ActiveJob job;
+    private final Runnable onStepApplied;
+    private final Set<String> unloggedNotices = new LinkedHashSet<>();
+    private @Nullable JobProgress progress;
+    private String waitReason = "";
+    private String stopId = "";
+    private int unappliedCount;
+
+    RunningJob(
+            LeaderContext context,
+            Proposer proposer,
+            SecretDistributor secrets,
+            ActiveJob job,
+            Runnable onStepApplied) {
+        this.context = context;
+        this.proposer = proposer;
+        this.secrets = secrets;
+        this.job = job;
+        this.onStepApplied = onStepApplied;
+    }
+
+    public LeaderContext getContext() {
+        return context;
+    }
+
+    public String getId() {
+        return job.getId();
+    }
+
+    /** Returns the applied record. After the job's end it is the last one. */
+    public RepositoryJobRecord getRecord() {
+        return job.getRepositoryJob();
+    }
+
+    public Job getDescription() {
+        return job.getDescription();
+    }
+
+    public BitSet getFinishedItems() {
+        return BitSet.valueOf(getRecord().getFinishedItems().asReadOnlyByteBuffer());
+    }
+
+    public long getTimeoutMs() {
+        return getRecord().getCommand().getSubmission().getTimeoutMs();
+    }
+
+    /** Returns the repository with the job's secrets. */
+    public RepositoryAccess getAccess() {
+        return Repositories.createAccess(getRecord().getCommand().getRepository(), secrets.getSecrets(getId()));
+    }
+
+    /**
+     * Returns whether the driver's actions are all applied, the leader has the job's secrets, and the witness shards have logged this
+     * leadership and any commit of the job. So no rollback of the coordinators can hide an abort from the driver, or a commit from an abort.
+     */
+    public boolean canAdvance() {
+        return unappliedCount == 0 && !secrets.lacksSecrets(job) && isWitnessed();
+    }
+
+    /** Logs {@code step} with the notices since the last one. The driver does not advance until it is applied. */
+    public void logStep(JobStep.Builder step) {
+        step.setJob(getId()).addAllNotices(unloggedNotices);
+        unloggedNotices.clear();
+        if (step.hasState()) {
+            progress = null;
+            waitReason = "";
+        }
+        logAction(
+                CoordinatorAction.newBuilder()
+                        .setJobStep(step)
+                        .setIsDecision(step.getCommits())
+                        .build(),
+                result -> {});
+    }
+
+    /** As {@link #logStep}, for any action. Unlike a step, it also applies if an abort precedes it. */
+    public void logAction(CoordinatorAction action, Consumer<ActionResult> callback) {
+        unappliedCount++;
+        proposer.submitAction(action.toBuilder(), result -> {
+            unappliedCount--;
+            callback.accept(result);
+            onStepApplied.run();
+        });
+    }
+
+    /** Returns a command with the job as its caller. */
+    public Command.Builder createCommand(String commandId) {
+        return Command.newBuilder().setId(commandId).setCaller("job " + getId());
+    }
+
+    public void finishJob(JobResult.Builder result) {
+        logStep(JobStep.newBuilder().setResult(result));
+    }
+
+    public void failJob(Outcome failure) {
+        logStep(JobStep.newBuilder().setFailure(failure.toBuilder().setReason(truncateText(failure.getReason()))));
+    }
+
+    /** Places a hold with a new stop id, and releases the job's earlier one. It ends at the latest with the job or this leadership. */
+    public String placeHold(StopCommand.Builder stop, Consumer<Outcome> callback) {
+        stopId = getDescription().getKind() + "-"
+                + Long.toHexString(context.env().random().nextLong());
+        CoordinatorAction action =
+                CommandActions.createAction(createCommand(stopId).setStop(stop).build());
+        logAction(
+                action.toBuilder()
+                        .setHoldJob(getId())
+                        .setCoordinatorsSettled(context.replica().hasTargetMembers())
+                        .build(),
+                result -> callback.accept(Objects.requireNonNull(result.reply()).getOutcome()));
+        return stopId;
+    }
+
+    public void releaseHold() {
+        stopId = "";
+    }
+
+    /** The next step logs {@code notice}. */
+    public void addNotice(String notice) {
+        unloggedNotices.add(truncateText(notice));
+    }
+
+    /** Shows {@code current} in place of the logged progress, until a step replaces the state. */
+    public void setProgress(JobProgress current) {
+        progress = current;
+    }
+
+    /** Sets {@code Job.waiting_for}, until a step replaces the state. The empty string clears it. */
+    public void setWaitReason(String reason) {
+        waitReason = truncateText(reason);
+    }
+
+    boolean needsHold(String heldStopId) {
+        return stopId.equals(heldStopId);
+    }
+
+    Job describeJob() {
+        Job.Builder described = getDescription().toBuilder();
+        if (progress != null) {
+            described.setProgress(progress);
+        }
+        if (secrets.lacksSecrets(job)) {
+            described
+                    .setNeedsSecrets(true)
+                    .setWaitingFor("the repository's key or credentials; repeat the command with this job's --id");
+        } else if (!isWitnessed()) {
+            described.setWaitingFor("a majority of the witness shards");
+        } else if (!waitReason.isEmpty()) {
+            described.setWaitingFor(waitReason);
+        }
+        return described.build();
+    }
+
+    private boolean isWitnessed() {
+        return context.getWitnesses().isWitnessed(getRecord().getCommitTimeUs());
+    }
+
+    private static String truncateText(String text) {
+        return text.length() <= MAX_TEXT_LENGTH ? text : text.substring(0, MAX_TEXT_LENGTH) + "...";
+    }
+}

@@ -1,0 +1,116 @@
+package io.shardfence.coordinator.repository;
+
+import io.shardfence.coordinator.context.LeaderContext;
+import io.shardfence.coordinator.state.ActiveJob;
+import io.shardfence.protocol.env.Lane;
+import io.shardfence.protocol.wire.Envelope;
+import io.shardfence.protocol.wire.JobMessage;
+import io.shardfence.protocol.wire.NodeInfo;
+import io.shardfence.protocol.wire.NodeRole;
+import io.shardfence.protocol.wire.RepositorySecrets;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Keeps the secrets of the active repository jobs in the memory of the leader and of every server. A command hands them to the leader,
+ * and a later leader gets them back from any server.
+ */
+final class SecretDistributor {
+    /** A restarted server waits at most this long for them. */
+    private static final long SEND_INTERVAL_MS = 2_000;
+
+    private static final long REQUEST_INTERVAL_MS = 250;
+    private static final int SERVERS_PER_REQUEST = 16;
+
+    private final LeaderContext context;
+    private final Map<String, RepositorySecrets> secretsByJob = new TreeMap<>();
+    private long nextSendMs = Long.MIN_VALUE;
+    private long nextRequestMs = Long.MIN_VALUE;
+    private int nextServerIndex;
+
+    SecretDistributor(LeaderContext context) {
+        this.context = context;
+    }
+
+    RepositorySecrets getSecrets(String job) {
+        return secretsByJob.getOrDefault(job, RepositorySecrets.getDefaultInstance());
+    }
+
+    boolean lacksSecrets(ActiveJob job) {
+        return job.getRepositoryJob().getCommand().getSubmission().getHasSecrets()
+                && !secretsByJob.containsKey(job.getId());
+    }
+
+    /** Takes the secrets of a command, which replace earlier ones, so that a repeated command can renew a session token. */
+    void replaceSecrets(String job, RepositorySecrets secrets) {
+        secretsByJob.put(job, secrets);
+        sendToServers(JobMessage.newBuilder().setJob(job).setSecrets(secrets));
+    }
+
+    void onSecrets(String job, RepositorySecrets secrets) {
+        if (context.state().jobs.findActive(job) != null) {
+            secretsByJob.putIfAbsent(job, secrets);
+        }
+    }
+
+    void onTick(List<ActiveJob> jobs) {
+        long nowMs = context.getNowMs();
+        // The servers wait for empty secrets too.
+        jobs.stream()
+                .filter(job -> !lacksSecrets(job))
+                .forEach(job -> onSecrets(job.getId(), RepositorySecrets.getDefaultInstance()));
+        if (nowMs >= nextSendMs) {
+            nextSendMs = nowMs + SEND_INTERVAL_MS;
+            secretsByJob.forEach((job, secrets) ->
+                    sendToServers(JobMessage.newBuilder().setJob(job).setSecrets(secrets)));
+        }
+        if (nowMs >= nextRequestMs) {
+            nextRequestMs = nowMs + REQUEST_INTERVAL_MS;
+            jobs.stream().filter(this::lacksSecrets).forEach(this::requestSecrets);
+        }
+    }
+
+    /** Forgets the secrets of every job but {@code neededJobs}. */
+    void retainJobs(Set<String> neededJobs) {
+        for (String job : List.copyOf(secretsByJob.keySet())) {
+            if (!neededJobs.contains(job)) {
+                secretsByJob.remove(job);
+                sendToServers(JobMessage.newBuilder().setJob(job).setEnded(true));
+            }
+        }
+    }
+
+    private void requestSecrets(ActiveJob job) {
+        List<Integer> servers = listLiveServers(context);
+        for (int count = 0; count < Math.min(SERVERS_PER_REQUEST, servers.size()); count++) {
+            nextServerIndex = (nextServerIndex + 1) % servers.size();
+            sendMessage(
+                    context,
+                    servers.get(nextServerIndex),
+                    JobMessage.newBuilder().setJob(job.getId()).setRequestsSecrets(true));
+        }
+    }
+
+    private void sendToServers(JobMessage.Builder message) {
+        listLiveServers(context).forEach(server -> sendMessage(context, server, message));
+    }
+
+    static List<Integer> listLiveServers(LeaderContext context) {
+        return context.state().getTopology().getNodesList().stream()
+                .filter(node -> node.getRole() == NodeRole.NODE_ROLE_SERVER
+                        && context.liveness().isAlive(node.getId()))
+                .map(NodeInfo::getId)
+                .toList();
+    }
+
+    static void sendMessage(LeaderContext context, int server, JobMessage.Builder message) {
+        context.env()
+                .network()
+                .send(
+                        server,
+                        Lane.CONTROL,
+                        Envelope.newBuilder().setJob(message).build());
+    }
+}

@@ -1,0 +1,28 @@
+package io.shardfence.coordinator.request;
+
+import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.wire.BeginRepositoryJobCommand;
+
+/** Checks the arguments of a repository job. */
+record RepositoryJobValidator(CommandValidator validator, Problems problems) {
+    private static final int MAX_LOCATION_LENGTH = 4_096;
+
+    void checkJob(BeginRepositoryJobCommand job) {
+        problems.checkRange(
+                "the length of repository.location",
+                job.getRepository().getLocation().length(),
+                0,
+                MAX_LOCATION_LENGTH);
+        validator.checkText("repository.repository_id", job.getRepository().getRepositoryId());
+        problems.checkRange("submission.timeout_ms", job.getSubmission().getTimeoutMs(), 1, Long.MAX_VALUE / 16);
+        switch (job.getSpecCase()) {
+            case BACKUP -> {
+                validator.checkOptionalName("hold", job.getBackup().getHold());
+                problems.checkRange("max_pause_ms", job.getBackup().getMaxPauseMs(), 0, Limits.MAX_CUT_PAUSE_MS);
+            }
+            case VERIFY -> validator.checkOptionalName("backup", job.getVerify().getBackup());
+            case PRUNE -> problems.checkRange("keep", job.getPrune().getKeep(), 1, Integer.MAX_VALUE);
+            case SPEC_NOT_SET -> problems.checkCondition(false, "the job has no kind that this version knows");
+        }
+    }
+}
