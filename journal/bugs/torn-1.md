@@ -11,6 +11,8 @@ of a majority failed so in one power cut.
 A start restores the page, also an unreadable one. It used to rewrite the whole last commit, where a second power failure could destroy acknowledged pages. It now rewrites only the copied page and what follows.
 The marker's file size, and the holes that kept it from changing, are deleted, because the offset no longer lags. The marker takes 8 KiB, and segments are unchanged, so the disk budget and the format's version are too.
 
+[Two slots in the segment](../decisions/one-flush.md) have since replaced the copy in the marker.
+
 | Option | Why not |
 |---|---|
 | Pad each batch, or each commit, to 4 KiB | Built first. The log grew 7.5 to 12.3 times as fast at 2,000 entries a second, and twice at 12,000. Flushes and retention count entries, and two tests of the disk budget failed. |

@@ -15,6 +15,7 @@ from blackbox.faults.store_replacements import UNUSABLE_STORES_MESSAGE
 FULL_DISK_S = 20  # Longer than the interval between flushes.
 LOG_BLOCKING_TIMEOUT_S = 3
 QUEUED_STOP_COUNT = 100  # Their log entries take several blocks.
+SEGMENT_HEADER_BYTES = 16 << 10  # The slots, which nothing reads in a finished segment.
 TMPFS_SIZE = "1000m"
 NEARLY_FULL_FREE_BYTES = 24 << 20  # Below half of the reserve, which is a twentieth of the tmpfs.
 
@@ -91,7 +92,7 @@ def corrupt_log(injector: Injector) -> None:
         cluster.end_nodes([node])
         for path in list_segments(node)[:-1]:
             content = bytearray(path.read_bytes())
-            content[injector.random.randrange(len(content) // 2)] ^= 1
+            content[SEGMENT_HEADER_BYTES + injector.random.randrange((len(content) - SEGMENT_HEADER_BYTES) // 2)] ^= 1
             path.write_bytes(content)
         cluster.allowed_replacements[node.name, UNUSABLE_STORES_MESSAGE] += 1
         old_segments = list_segments(node)

@@ -20,6 +20,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Damages the files that all replicas of a node share. */
 class StoreReplacementTest {
     private static final int ROW_COUNT = 200;
+    private static final int FIRST_RECORD_OFFSET = 16 << 10;
+    private static final int SLOT_END_FIELD_OFFSET = 16;
     private static final int TRUNCATED_SEGMENT_BYTES = 10_000;
 
     @RegisterExtension
@@ -35,7 +37,7 @@ class StoreReplacementTest {
         waitUntilHealthy();
         cluster.killNode(node);
         FaultyDisk disk = new FaultyDisk(cluster);
-        disk.addBadBlock(cluster.findLargestFile(node, "log", ".log"), 0);
+        disk.addBadBlock(cluster.findLargestFile(node, "log", ".log"), FIRST_RECORD_OFFSET);
 
         disk.startNodes().expectExitCode(0);
 
@@ -51,8 +53,8 @@ class StoreReplacementTest {
         waitUntilHealthy();
         cluster.killNode("server-2");
         Path segment = cluster.findLargestFile("server-2", "log", ".log");
-        byte[] marker = Files.readAllBytes(cluster.findLargestFile("server-2", "log", ".synced"));
-        int syncedOffset = ByteBuffer.wrap(marker).getInt(Integer.BYTES);
+        int syncedOffset =
+                FIRST_RECORD_OFFSET + ByteBuffer.wrap(Files.readAllBytes(segment)).getInt(SLOT_END_FIELD_OFFSET);
         FaultyDisk disk = new FaultyDisk(cluster);
         int blockBytes = FaultyDisk.LARGE_BLOCK_BYTES;
         disk.addBadBlock(segment, hasLargeBlocks ? (syncedOffset / blockBytes + 1) * blockBytes : syncedOffset);
@@ -77,7 +79,7 @@ class StoreReplacementTest {
         waitUntilHealthy();
         List.of("server-2", "server-1", "server-3").forEach(cluster::killNode);
         Path segment = cluster.findLargestFile("server-2", "log", ".log");
-        FaultyDisk.flipByte(segment, 0);
+        FaultyDisk.flipByte(segment, FIRST_RECORD_OFFSET);
 
         cluster.getLocalCluster().startNode("server-2");
 
@@ -100,7 +102,7 @@ class StoreReplacementTest {
         servers.forEach(cluster::killNode);
         Path segment = cluster.findLargestFile("server-2", "log", ".log");
         try (FileChannel channel = FileChannel.open(segment, StandardOpenOption.WRITE)) {
-            channel.truncate(TRUNCATED_SEGMENT_BYTES);
+            channel.truncate(FIRST_RECORD_OFFSET + TRUNCATED_SEGMENT_BYTES);
         }
 
         servers.forEach(cluster.getLocalCluster()::startNode);
@@ -127,7 +129,7 @@ class StoreReplacementTest {
         List<String> damagedNodes = List.of("server-1", "server-2");
         damagedNodes.forEach(cluster::killNode);
         for (String node : damagedNodes) {
-            FaultyDisk.flipByte(cluster.findLargestFile(node, "log", ".log"), 0);
+            FaultyDisk.flipByte(cluster.findLargestFile(node, "log", ".log"), FIRST_RECORD_OFFSET);
         }
         List.of("server-1", "server-2", "server-3").forEach(cluster.getLocalCluster()::startNode);
         TestCluster.waitUntil(
@@ -140,7 +142,7 @@ class StoreReplacementTest {
         cluster.runCli("recover", "--trust-disks").expectExitCode(3);
 
         for (String node : damagedNodes) {
-            FaultyDisk.flipByte(cluster.findLargestFile(node, "damaged/log", ".log"), 0);
+            FaultyDisk.flipByte(cluster.findLargestFile(node, "damaged/log", ".log"), FIRST_RECORD_OFFSET);
         }
         assertAllReplicasAreWhole();
     }

@@ -10,6 +10,9 @@ final class LogSyncer {
     static final long DISK_HANG_TIMEOUT_MS = 2_000;
     private static final long MAX_IDLE_MS = 10_000;
 
+    /** A smaller group cannot recover from a replica that has silently lost its last commit. */
+    private static final int MIN_SINGLE_SYNC_VOTER_COUNT = 3;
+
     private final HostContext host;
     private final GroupQueue groups = new GroupQueue();
     private final LongArrayFIFOQueue startTimesMs = new LongArrayFIFOQueue();
@@ -44,7 +47,12 @@ final class LogSyncer {
             return;
         }
         List<Runnable> completions = new ArrayList<>();
-        groups.drain(group -> completions.add(group.prepareSync()));
+        groups.drain(group -> {
+            completions.add(group.prepareSync());
+            if (group.getVoters().size() < MIN_SINGLE_SYNC_VOTER_COUNT) {
+                host.logStore.requestSecondSync();
+            }
+        });
         lastSyncTimeMs = host.getNowMs();
         startTimesMs.enqueue(lastSyncTimeMs);
         host.logStore.sync(() -> {

@@ -93,6 +93,8 @@ enum Bounds {
     WITNESSED_ROLLBACK(Specification.WITNESSES, "grows = false"),
     WITNESSED_GROWTH(Specification.WITNESSES, "grows = true"),
     ROLLING_UPGRADE(Specification.UPGRADE, "losesFinalization = true"),
+    TORN_COMMITS(Specification.SLOTS, "maxCommits = 4; maxFaults = 3"),
+    DAMAGED_COMMITS(Specification.SLOTS, "syncsTwice = true"),
     LOST_TOPOLOGIES(Specification.TOPOLOGIES, "maxDecisions = 3"),
     LATER_NODES(Specification.VERIFICATION, "restoresFounders = true"),
     COLD_START(Specification.VERIFICATION, "restoresFounders = false"),

@@ -57,6 +57,7 @@ enum Goal {
     RECOVERY_ABORTS_PREPARED_MOVE(Bounds.RECOVERED_COORDINATORS, "RecoveryAbortsPreparedMove"),
     MOVE_FOLLOWS_ROLLBACK(Bounds.WITNESSED_ROLLBACK, "MoveFollowsRollback"),
     STOP_IS_ACKNOWLEDGED_AFTER_GROWTH(Bounds.WITNESSED_GROWTH, "StopIsAcknowledgedAfterGrowth"),
+    TORN_PAGE_IS_RESTORED_AFTER_ROTATION(Bounds.TORN_COMMITS, "TornPageIsRestoredAfterRotation"),
     LOST_TERM_IS_PASSED(Bounds.LOST_ENTRIES, "LostTermIsPassed"),
     REUSED_ID_IS_VERIFIED(Bounds.LATER_NODES, "ReusedIdIsVerified"),
     OUTDATED_SERVER_IS_INTRODUCED(Bounds.COLD_START, "OutdatedServerIsIntroduced"),

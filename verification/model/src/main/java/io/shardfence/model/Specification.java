@@ -29,6 +29,7 @@ enum Specification {
     BRANCHES_WITH_FIVE_NODES("branches.pml", "NODES 5"),
     UPGRADE("upgrade.pml", "MAX_ENTRIES 3"),
     VOLUMES("volumes.pml", "NODE_COUNT 4"),
+    SLOTS("slots.pml", "SEGMENTS 2"),
     CUT("cut.pml", "ATTEMPTS 2"),
     HISTORY("history.pml", "MAX_INDEX 5"),
     SPLIT("split.pml", "MOVES 3"),

@@ -61,6 +61,12 @@ public interface LogStore {
      */
     long findLastExcessIndex(int group, long byteCount);
 
+    /**
+     * Makes the next {@link #sync} also record durably that it completed, which takes a second flush. Otherwise, after a power
+     * failure, damage to the last sync's writes is taken for a torn write, and the store recovers without them.
+     */
+    default void requestSecondSync() {}
+
     /** Runs {@code onDurable} when all earlier writes are durable, in the order of the calls. A full disk delays it. */
     void sync(Runnable onDurable);
 

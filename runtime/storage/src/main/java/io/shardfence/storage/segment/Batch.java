@@ -19,6 +19,9 @@ final class Batch {
     /** Whether this batch begins its segment, and no file of an earlier segment may be recycled. */
     boolean endsRecycling;
 
+    /** Whether the commit must be provably complete after a power failure, so that later damage to it is detected. */
+    boolean needsSecondSync;
+
     Batch(Segment segment) {
         this.segment = segment;
         this.startOffset = segment.byteCount;

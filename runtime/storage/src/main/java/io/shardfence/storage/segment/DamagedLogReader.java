@@ -16,7 +16,6 @@ import org.slf4j.LoggerFactory;
 /** Reads a log that may be damaged, and changes no file. */
 public final class DamagedLogReader {
     private static final Logger LOG = LoggerFactory.getLogger(DamagedLogReader.class);
-    private static final int BLOCK_BYTES = 4 << 10;
 
     /** Each segment begins with the metadata of all groups, so older ones matter only if these are unreadable. */
     private static final int SCANNED_SEGMENT_COUNT = 3;
@@ -24,8 +23,6 @@ public final class DamagedLogReader {
     private final Map<Integer, ByteString> metadata = new TreeMap<>();
     /** A lost record may have been an entry of any group, so it clears this map. */
     private final Map<Integer, LogEnd> logEnds = new TreeMap<>();
-
-    private int lastUnreadableOffset;
 
     private DamagedLogReader() {}
 
@@ -43,8 +40,8 @@ public final class DamagedLogReader {
             if (index > 0 && segments.get(index - 1).number != segment.number - 1) {
                 reader.logEnds.clear();
             }
-            try (SyncMarker marker = new SyncMarker(directory)) {
-                reader.readSegment(marker, segment, index == segments.size() - 1);
+            try {
+                reader.readSegment(new SyncMarker(directory), segment, index == segments.size() - 1);
             } catch (IOException | StorageException e) {
                 LOG.warn("cannot read {} to its end: {}", segment.path, StorageException.describeProblem(e));
                 reader.logEnds.clear();
@@ -74,8 +71,9 @@ public final class DamagedLogReader {
 
     /** Throws if records may be lost after the last readable one. */
     private void readSegment(SyncMarker marker, Segment segment, boolean isNewest) throws IOException {
-        ByteBuffer buffer = readIntactBlocks(segment.path);
-        marker.restorePage(segment, buffer);
+        SegmentImage image = new SegmentImage(segment);
+        NewestSegment newest = isNewest ? new NewestSegment(image, marker) : null;
+        ByteBuffer buffer = segment.sliceRecords(image.file);
         int endOffset = 0;
         boolean hasEndRecord = false;
         for (int offset = 0; offset >= 0 && !hasEndRecord; ) {
@@ -92,12 +90,13 @@ public final class DamagedLogReader {
             offset += record.getSize();
             endOffset = offset;
         }
-        if (!hasEndRecord && (!isNewest || lastUnreadableOffset >= endOffset)) {
+        if (!hasEndRecord && (!isNewest || image.hasUnreadableBlockAfter(endOffset))) {
             throw segment.createChecksumError(endOffset);
         }
-        if (isNewest) {
+        if (newest != null) {
             marker.checkExists();
-            marker.checkLogEnd(segment.getLocation(endOffset), buffer.limit());
+            marker.checkLogEnd(segment.getLocation(endOffset));
+            newest.checkEndsAt(endOffset);
         }
     }
 
@@ -115,23 +114,6 @@ public final class DamagedLogReader {
                 logEnds.put(group, new LogEnd(0, 0));
             }
             case BEGIN_BATCH, END_SEGMENT, RELOCATE, SAVE_METADATA, COMPACT -> {}
-        }
-    }
-
-    /** A block that the disk cannot read becomes zeros. */
-    private ByteBuffer readIntactBlocks(Path file) throws IOException {
-        lastUnreadableOffset = -1;
-        try (FileChannel channel = FileChannel.open(file)) {
-            ByteBuffer buffer = ByteBuffer.allocate(Math.toIntExact(channel.size()));
-            for (int offset = 0; offset < buffer.capacity(); offset += BLOCK_BYTES) {
-                try {
-                    channel.read(buffer.slice(offset, Math.min(BLOCK_BYTES, buffer.capacity() - offset)), offset);
-                } catch (IOException e) {
-                    lastUnreadableOffset = offset + BLOCK_BYTES - 1;
-                    LOG.debug("cannot read offset {} of {}: {}", offset, file, e.toString());
-                }
-            }
-            return buffer;
         }
     }
 }

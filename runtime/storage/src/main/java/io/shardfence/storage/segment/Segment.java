@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
-import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.concurrent.ThreadLocalRandom;
@@ -15,17 +14,22 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One file of the log. Its name holds its number and a random salt, so one rename recycles a file. Other threads
- * use only the final fields.
+ * One file of the log. Its name holds its number and a random salt, so one rename recycles a file. The file begins with
+ * two {@link CommitSlot}s, unless release 0.6.2 or an earlier one wrote it. An offset counts from the first record, unless it
+ * is called a file offset. Other threads use only the final fields.
  */
 final class Segment {
     static final int MAX_TRANSFER_BYTES = 256 << 10;
 
-    private static final Pattern FILE_NAME = Pattern.compile("([0-7][0-9a-f]{7})-([0-9a-f]{16})\\.log");
+    private static final Pattern FILE_NAME = Pattern.compile("([0-7][0-9a-f]{7})-([0-9a-f]{16})(\\.v2)?\\.log");
+    private static final String SUFFIX_WITH_SLOTS = ".v2.log";
 
     final int number;
     final long salt;
     final Path path;
+
+    /** The file offset of the first record. */
+    final int recordsOffset;
 
     /** The bytes that were assigned to records, written or not. */
     int byteCount;
@@ -40,16 +44,23 @@ final class Segment {
 
     boolean summaryRequested;
 
+    /** The slot that the first commit after a recovery overwrites. */
+    int recoveredFreeSlotIndex;
+
     private Segment(int number, long salt, Path path) {
         this.number = number;
         this.salt = salt;
         this.path = path;
+        recordsOffset = path.toString().endsWith(SUFFIX_WITH_SLOTS) ? CommitSlot.HEADER_BYTES : 0;
     }
 
     static Segment create(Path directory, int number) {
         long salt = ThreadLocalRandom.current().nextLong();
-        String name = HexFormat.of().toHexDigits(number) + "-" + HexFormat.of().toHexDigits(salt) + ".log";
-        return new Segment(number, salt, directory.resolve(name));
+        return new Segment(number, salt, directory.resolve(formatName(number, salt) + SUFFIX_WITH_SLOTS));
+    }
+
+    private static String formatName(int number, long salt) {
+        return HexFormat.of().toHexDigits(number) + "-" + HexFormat.of().toHexDigits(salt);
     }
 
     /** Returns null if {@code path} is not named like a segment. */
@@ -72,13 +83,32 @@ final class Segment {
         return (int) (location >>> 32);
     }
 
+    boolean hasSlots() {
+        return recordsOffset > 0;
+    }
+
+    Path getPathWithSlots() {
+        return path.resolveSibling(formatName(number, salt) + SUFFIX_WITH_SLOTS);
+    }
+
+    Path getPathWithoutSlots() {
+        return path.resolveSibling(formatName(number, salt) + ".log");
+    }
+
+    /** Returns the part of {@code file}, this segment's contents, that follows the slots. */
+    ByteBuffer sliceRecords(ByteBuffer file) {
+        int startOffset = Math.min(recordsOffset, file.limit());
+        return file.slice(startOffset, file.limit() - startOffset);
+    }
+
     Path getSummaryPath() {
         return path.resolveSibling(path.getFileName() + SegmentSummary.SUFFIX);
     }
 
     LogRecord readRecord(FileChannel channel, long location, int size) throws IOException {
         int offset = (int) location;
-        LogRecord record = LogRecord.decode(readBytes(channel, offset, ByteBuffer.allocate(size)), 0, salt);
+        ByteBuffer bytes = readBytes(channel, recordsOffset + offset, ByteBuffer.allocate(size));
+        LogRecord record = LogRecord.decode(bytes, 0, salt);
         if (record == null) {
             throw createChecksumError(offset);
         }
@@ -99,9 +129,9 @@ final class Segment {
     }
 
     /** Fills {@code buffer} from {@code offset} on, or as far as the file reaches. */
-    ByteBuffer readRange(int offset, ByteBuffer buffer, OpenOption... options) throws IOException {
-        try (FileChannel channel = FileChannel.open(path, options)) {
-            return readBytes(channel, offset, buffer);
+    ByteBuffer readRange(int offset, ByteBuffer buffer) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            return readBytes(channel, recordsOffset + offset, buffer);
         }
     }
 
@@ -110,7 +140,7 @@ final class Segment {
         int size = buffer.limit();
         int byteCountRead = 0;
         while (buffer.position() < size && byteCountRead >= 0) {
-            buffer.limit(buffer.isDirect() ? size : Math.min(size, buffer.position() + MAX_TRANSFER_BYTES));
+            buffer.limit(Math.min(size, buffer.position() + MAX_TRANSFER_BYTES));
             try {
                 byteCountRead = channel.read(buffer, offset + buffer.position());
             } catch (ClosedChannelException e) {
@@ -123,6 +153,6 @@ final class Segment {
     }
 
     StorageException createChecksumError(int offset) {
-        return StorageException.forCorruption("checksum mismatch at offset " + offset + " of " + path);
+        return StorageException.forCorruption("checksum mismatch at offset " + (recordsOffset + offset) + " of " + path);
     }
 }

@@ -25,7 +25,7 @@ final class SegmentSummary {
     private SegmentSummary() {}
 
     static void write(Segment segment) throws IOException {
-        ByteBuffer input = Segment.readFile(segment.path, ByteBuffer.allocate(0));
+        ByteBuffer input = segment.sliceRecords(Segment.readFile(segment.path, ByteBuffer.allocate(0)));
         try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(segment.getSummaryPath()))) {
             LogRecord record;
             int offset = 0;
@@ -64,7 +64,7 @@ final class SegmentSummary {
             segmentByteCount += getOriginalSize(record);
             offset += record.getSize();
         } while (record.type() != LogRecord.Type.END_SEGMENT);
-        if (Files.size(segment.path) < segmentByteCount) {
+        if (Files.size(segment.path) < segment.recordsOffset + segmentByteCount) {
             return false;
         }
         for (LogRecord summarized : records.subList(0, records.size() - 1)) {

@@ -29,15 +29,20 @@ final class SegmentWriter implements AutoCloseable {
     private final Deque<Path> freeFiles = new ArrayDeque<>();
     private final ByteBuffer zeros = ByteBuffer.allocateDirect(PREALLOCATION_BYTES);
     /** The bytes of the page of {@link #writtenOffset} that precede that offset. */
-    private final ByteBuffer lastPage = ByteBuffer.allocate(SyncMarker.PAGE_BYTES);
+    private final ByteBuffer lastPage = ByteBuffer.allocate(CommitSlot.PAGE_BYTES);
 
+    private final ByteBuffer slotBuffer = ByteBuffer.allocateDirect(CommitSlot.SLOT_BYTES);
     private final WriteRetry retry = new WriteRetry(this::deleteFreeFiles);
     private ByteBuffer buffer = ByteBuffer.allocateDirect(64 << 10);
     private Segment segment;
     private FileChannel channel;
-    private long fileSize;
+    /** The offset at which the file ends. */
+    private long fileEndOffset;
+
     private long writtenOffset;
     private long syncedOffset;
+    /** The other slot describes the last commit. */
+    private int freeSlotIndex;
 
     /** A recycled file keeps its old records until they are overwritten, so the files of earlier segments are deleted. */
     private int firstRecyclableNumber;
@@ -52,7 +57,8 @@ final class SegmentWriter implements AutoCloseable {
             paths.forEach(freeFiles::add);
         }
         openSegment(newest, newest.byteCount);
-        newest.readRange(SyncMarker.getPageOffset(newest.byteCount), lastPage).clear();
+        freeSlotIndex = newest.recoveredFreeSlotIndex;
+        newest.readRange(CommitSlot.getPageOffset(newest.byteCount), lastPage).clear();
     }
 
     /** Every record below this location can be read from its file. */
@@ -74,7 +80,15 @@ final class SegmentWriter implements AutoCloseable {
             }
             writeBuffer();
             preallocate();
+            writeFreeSlot();
             syncFile();
+            freeSlotIndex = 1 - freeSlotIndex;
+            // This tells later damage to the commit from a torn write. Without a second sync, a power failure can lose it.
+            writeFreeSlot();
+            if (batches.stream().anyMatch(batch -> batch.needsSecondSync)) {
+                syncFile();
+                freeSlotIndex = 1 - freeSlotIndex;
+            }
             recordSync();
             for (Batch batch : batches) {
                 for (Segment obsolete : batch.obsoleteSegments) {
@@ -88,13 +102,12 @@ final class SegmentWriter implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        try (syncMarker) {
-            channel.close();
-        }
+        channel.close();
     }
 
     private void writeBatch(Batch batch) throws IOException {
         if (batch.segment != segment) {
+            // No slot describes these records, so a recovery discards them unless the next segment exists.
             encodeRecord(LogRecord.createWithoutPayload(LogRecord.Type.END_SEGMENT, 0, 0));
             writeBuffer();
             syncFile();
@@ -132,7 +145,7 @@ final class SegmentWriter implements AutoCloseable {
         segment = newSegment;
         channel = FileChannel.open(newSegment.path, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         DurableFiles.syncDirectory(directory);
-        fileSize = channel.size();
+        fileEndOffset = channel.size() - newSegment.recordsOffset;
         writtenOffset = offset;
         syncedOffset = offset;
         writtenLocation = newSegment.getLocation(offset);
@@ -150,7 +163,7 @@ final class SegmentWriter implements AutoCloseable {
 
     private void writeBuffer() throws IOException {
         writtenOffset = writeFully(buffer.flip(), writtenOffset);
-        int pageByteCount = (int) (writtenOffset % SyncMarker.PAGE_BYTES);
+        int pageByteCount = (int) (writtenOffset % CommitSlot.PAGE_BYTES);
         int addedByteCount = Math.min(pageByteCount, buffer.limit());
         lastPage.put(pageByteCount - addedByteCount, buffer, buffer.limit() - addedByteCount, addedByteCount);
         buffer.clear();
@@ -159,9 +172,9 @@ final class SegmentWriter implements AutoCloseable {
 
     /** A large commit amortizes the journal commit, and zeros would only halve its bandwidth. */
     private void preallocate() throws IOException {
-        if (writtenOffset > fileSize) {
+        if (writtenOffset > fileEndOffset) {
             boolean smallCommit = writtenOffset - syncedOffset < PREALLOCATION_BYTES / 8;
-            fileSize = smallCommit ? writeFully(zeros.clear(), writtenOffset) : writtenOffset;
+            fileEndOffset = smallCommit ? writeFully(zeros.clear(), writtenOffset) : writtenOffset;
         }
     }
 
@@ -171,7 +184,18 @@ final class SegmentWriter implements AutoCloseable {
     }
 
     private void recordSync() throws IOException {
-        retry.run(() -> syncMarker.recordSync(segment, Math.toIntExact(syncedOffset), lastPage));
+        retry.run(() -> syncMarker.recordSync(segment, Math.toIntExact(syncedOffset)));
+    }
+
+    private void writeFreeSlot() throws IOException {
+        int endOffset = Math.toIntExact(writtenOffset);
+        new CommitSlot(Math.toIntExact(syncedOffset), endOffset, lastPage.slice(0, endOffset % CommitSlot.PAGE_BYTES))
+                .encode(slotBuffer, segment.salt);
+        retry.run(() -> {
+            while (slotBuffer.hasRemaining()) {
+                channel.write(slotBuffer, (long) freeSlotIndex * CommitSlot.SLOT_BYTES + slotBuffer.position());
+            }
+        });
     }
 
     /** Returns the offset after the bytes. */
@@ -188,10 +212,10 @@ final class SegmentWriter implements AutoCloseable {
     /** Overwriting part of an unreadable block fails each time. Nothing above {@code offset} is needed, so the retry gets new blocks. */
     private void writeOrTruncate(ByteBuffer bytes, long offset) throws IOException {
         try {
-            channel.write(bytes, offset);
+            channel.write(bytes, segment.recordsOffset + offset);
         } catch (IOException e) {
-            fileSize = Math.min(fileSize, offset);
-            channel.truncate(offset);
+            fileEndOffset = Math.min(fileEndOffset, offset);
+            channel.truncate(segment.recordsOffset + offset);
             throw e;
         }
     }

@@ -186,6 +186,11 @@ public final class SegmentedLogStore implements LogStore, AutoCloseable {
     }
 
     @Override
+    public void requestSecondSync() {
+        getOpenBatch().needsSecondSync = true;
+    }
+
+    @Override
     public void sync(Runnable onDurable) {
         while (segments.getCount() > 1
                 && segments.getOldest().liveByteCount == 0

@@ -1,5 +1,6 @@
 package io.shardfence.storage.directory;
 
+import io.shardfence.storage.segment.SegmentFiles;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -65,7 +66,8 @@ class ReplacedStoresTest {
 
     @Test
     void recordsBehindDamageInTheLogAreRead() throws IOException {
-        // The marker's copy of the last page would repair the damage.
+        // The slots' copies of the last page would repair the damage.
+        SegmentFiles.convertToRelease062(path.resolve("log"));
         Files.write(listFiles("log", ".synced").get(0), new byte[0]);
         Path segment = listFiles("log", ".log").get(0);
         flipBit(segment, Files.readString(segment, ISO_8859_1).indexOf("value 0"));

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Builds the files of an interrupted commit from those before and after it. Each page that it changed in the file being written is old, new,
+ * Builds the files of an interrupted commit from those before and after it. Each page that it changed before its sync is old, new,
  * zeroed or random. {@link SyncOrderTest} shows that only one file is written at a time.
  */
 class PowerFailureTest {
@@ -47,14 +47,15 @@ class PowerFailureTest {
                     model = performCommit(store, model, random).get(0);
                 }
             }
-            Map<Path, byte[]> oldFiles = readFiles();
+            Map<Path, byte[]> oldFiles;
             try (SegmentedLogStore store = new SegmentedLogStore(directory, this::executeWriterTask, segmentBytes)) {
+                if (random.nextBoolean()) {
+                    model = performCommit(store, model, random).get(0);
+                }
+                oldFiles = readFiles();
                 allowedStates = performCommit(store, model, random);
             }
-            writeFiles(
-                    random.nextInt(3) == 0
-                            ? interruptMarkerWrite(oldFiles, random)
-                            : interruptSegmentWrite(oldFiles, random));
+            writeFiles(interruptCommit(oldFiles, random));
         }
     }
 
@@ -71,20 +72,15 @@ class PowerFailureTest {
         for (int writeCount = 1 + random.nextInt(40); writeCount > 0; writeCount--) {
             states.add(0, states.get(0).performRandomWrite(store, random));
         }
+        if (random.nextBoolean()) {
+            store.requestSecondSync();
+        }
         tasks.waitForCallback(store::sync);
         return states;
     }
 
-    private Map<Path, byte[]> interruptMarkerWrite(Map<Path, byte[]> oldFiles, Random random) throws IOException {
-        Map<Path, byte[]> files = readFiles();
-        Path marker = listPaths(files, ".synced").get(0);
-        destroyChangedPages(
-                files.get(marker), oldFiles.get(listPaths(oldFiles, ".synced").get(0)), random);
-        return files;
-    }
-
     /** A commit can fill several segments. */
-    private Map<Path, byte[]> interruptSegmentWrite(Map<Path, byte[]> oldFiles, Random random) throws IOException {
+    private Map<Path, byte[]> interruptCommit(Map<Path, byte[]> oldFiles, Random random) throws IOException {
         Map<Path, byte[]> newFiles = readFiles();
         Map<Path, byte[]> files = new TreeMap<>(oldFiles);
         List<Path> oldSegments = listPaths(oldFiles, ".log");
@@ -92,12 +88,14 @@ class PowerFailureTest {
         int firstIndex = newSegments.indexOf(oldSegments.get(oldSegments.size() - 1));
         if (firstIndex < 0) {
             // The commit has freed the segment in which it began.
-            return interruptMarkerWrite(oldFiles, random);
+            return newFiles;
         }
         int lastIndex = random.nextInt(firstIndex, newSegments.size());
         newSegments.subList(firstIndex, lastIndex + 1).forEach(path -> files.put(path, newFiles.get(path)));
         Path lastSegment = newSegments.get(lastIndex);
-        destroyChangedPages(files.get(lastSegment), oldFiles.getOrDefault(lastSegment, new byte[0]), random);
+        byte[] oldBytes = oldFiles.getOrDefault(lastSegment, new byte[0]);
+        SegmentFiles.revertSlotWrittenAfterSync(lastSegment, files.get(lastSegment), oldBytes);
+        destroyChangedPages(files.get(lastSegment), oldBytes, random);
         return files;
     }
 

@@ -32,6 +32,7 @@ class SegmentedLogStoreTest {
     private static final int LARGE_SEGMENT_BYTES = 1 << 20;
     private static final int SECTOR_BYTES = 512;
     private static final int PAGE_BYTES = 4096;
+    private static final int HEADER_BYTES = CommitSlot.HEADER_BYTES;
     private static final ByteString PAYLOAD = ByteString.copyFromUtf8("x".repeat(500));
     private static final int COMMIT_BYTES = 2 * LogRecord.HEADER_BYTES + PAYLOAD.size();
 
@@ -48,7 +49,7 @@ class SegmentedLogStoreTest {
         int tornCount = 0;
         for (int crash = 0; crash < 60; crash++) {
             byte[] before;
-            byte[] markerBefore;
+            boolean hadMarker;
             try (SegmentedLogStore store = openStore(LARGE_SEGMENT_BYTES)) {
                 LogModel model = LogModel.recoverContents(store);
                 int stateIndex = allowedStates.lastIndexOf(model);
@@ -60,7 +61,7 @@ class SegmentedLogStoreTest {
                 before = listSegments().isEmpty()
                         ? new byte[0]
                         : Files.readAllBytes(listSegments().get(0));
-                markerBefore = crash == 0 ? new byte[0] : Files.readAllBytes(getSyncMarker());
+                hadMarker = !listFiles(".synced").isEmpty();
                 allowedStates = new ArrayList<>(List.of(model));
                 for (int write = 0; write < 30; write++) {
                     model = model.performRandomWrite(store, random);
@@ -69,10 +70,8 @@ class SegmentedLogStoreTest {
                 tasks.waitForCallback(store::sync);
             }
             revertRandomSectors(listSegments().get(0), before);
-            if (crash == 0) {
+            if (!hadMarker) {
                 deleteSyncMarker();
-            } else {
-                Files.write(getSyncMarker(), markerBefore);
             }
         }
         assertThat(tornCount).isGreaterThan(20);
@@ -102,13 +101,15 @@ class SegmentedLogStoreTest {
         int endOffset = entryCount * COMMIT_BYTES;
         for (int offset = 0; offset < endOffset; offset += 1 + random.nextInt(offset < PAGE_BYTES ? 12 : 60)) {
             byte[] damaged = bytes.clone();
-            damaged[offset] ^= (byte) (1 << random.nextInt(8));
+            damaged[HEADER_BYTES + offset] ^= (byte) (1 << random.nextInt(8));
             Files.write(path, damaged);
             if (offset < PAGE_BYTES) {
                 assertCorrupt(LARGE_SEGMENT_BYTES, "checksum mismatch");
             } else {
                 LogRecovery.recoverIndex(directory);
-                assertThat(path).hasBinaryContent(Arrays.copyOf(bytes, endOffset));
+                byte[] repaired = Files.readAllBytes(path);
+                assertThat(Arrays.copyOfRange(repaired, HEADER_BYTES, repaired.length))
+                        .isEqualTo(Arrays.copyOfRange(bytes, HEADER_BYTES, HEADER_BYTES + endOffset));
             }
         }
     }
@@ -118,7 +119,7 @@ class SegmentedLogStoreTest {
         writeEntries(LARGE_SEGMENT_BYTES, 5);
         Path path = listSegments().get(0);
         byte[] bytes = Files.readAllBytes(path);
-        for (int size = 0; size < 5 * COMMIT_BYTES; size += COMMIT_BYTES / 2) {
+        for (int size = 0; size < HEADER_BYTES + 5 * COMMIT_BYTES; size += COMMIT_BYTES / 2) {
             Files.write(path, Arrays.copyOf(bytes, size));
             assertCorrupt(LARGE_SEGMENT_BYTES, "lacks synced records");
         }
@@ -142,9 +143,94 @@ class SegmentedLogStoreTest {
     @Test
     void truncatedSegmentWithoutItsSyncMarkerIsReportedAsCorruption() throws IOException {
         writeEntries(LARGE_SEGMENT_BYTES, 5);
+        SegmentFiles.convertToRelease062(directory);
         truncateFirstSegment(3 * COMMIT_BYTES);
         deleteSyncMarker();
         assertCorrupt(LARGE_SEGMENT_BYTES, ".synced is missing");
+    }
+
+    @Test
+    void missingSyncMarkerIsReportedAsCorruption() throws IOException {
+        writeEntries(LARGE_SEGMENT_BYTES, 5);
+        deleteSyncMarker();
+        assertCorrupt(LARGE_SEGMENT_BYTES, ".synced is missing");
+    }
+
+    @Test
+    void missingNewestSegmentIsReportedAsCorruption() throws IOException {
+        writeEntries(SMALL_SEGMENT_BYTES, 30);
+        Files.delete(listSegments().get(listSegments().size() - 1));
+        assertCorrupt(SMALL_SEGMENT_BYTES, "is missing");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void oneDamagedSlotLosesNoEntryAndTwoAreReportedAsCorruption(int slotIndex) throws IOException {
+        writeEntries(LARGE_SEGMENT_BYTES, 5);
+        flipBit(listSegments().get(0), slotIndex * CommitSlot.SLOT_BYTES - HEADER_BYTES);
+        try (SegmentedLogStore store = openStore(LARGE_SEGMENT_BYTES)) {
+            assertThat(store.recover().get(0).terms()).hasSize(5);
+        }
+
+        flipBit(listSegments().get(0), -HEADER_BYTES);
+        flipBit(listSegments().get(0), -CommitSlot.SLOT_BYTES);
+
+        assertCorrupt(LARGE_SEGMENT_BYTES, "lacks synced records");
+    }
+
+    /** The next commit begins in the same process or after a start, and a power failure destroys all that it writes. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void damageToACommitWithASecondSyncIsReportedAfterATornCommit(boolean restarts) throws IOException {
+        SegmentedLogStore store = openStore(LARGE_SEGMENT_BYTES);
+        store.append(1, 1, 1, PAYLOAD);
+        tasks.waitForCallback(store::sync);
+        store.append(1, 2, 1, ByteString.copyFrom(new byte[2 * PAGE_BYTES]));
+        store.requestSecondSync();
+        tasks.waitForCallback(store::sync);
+        if (restarts) {
+            store.close();
+            store = openStore(LARGE_SEGMENT_BYTES);
+        }
+        Path path = listSegments().get(0);
+        byte[] before = Files.readAllBytes(path);
+        store.append(1, 3, 1, PAYLOAD);
+        tasks.waitForCallback(store::sync);
+        store.close();
+        int slotOffset = SegmentFiles.findSlotWrittenBeforeSync(path, Files.readAllBytes(path)) * CommitSlot.SLOT_BYTES;
+        Arrays.fill(before, slotOffset, slotOffset + CommitSlot.SLOT_BYTES, (byte) 0);
+        Files.write(path, before);
+
+        flipBit(path, PAGE_BYTES);
+
+        assertCorrupt(LARGE_SEGMENT_BYTES, "lacks synced records");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void logOfRelease062KeepsItsEntriesAndGetsSlots(boolean isConversionInterrupted) throws IOException {
+        writeEntries(SMALL_SEGMENT_BYTES, 30);
+        SegmentFiles.convertToRelease062(directory);
+        Path newestPath = listSegments().get(listSegments().size() - 1);
+        // The marker's copy repairs this.
+        flipBit(newestPath, 0);
+        if (isConversionInterrupted) {
+            byte[] bytes = Files.readAllBytes(newestPath);
+            LogRecovery.recoverIndex(directory);
+            Files.write(newestPath, bytes);
+        }
+
+        for (int entryCount = 30; entryCount < 50; entryCount++) {
+            try (SegmentedLogStore store = openStore(SMALL_SEGMENT_BYTES)) {
+                assertThat(store.recover().get(0).terms()).hasSize(entryCount);
+                assertThat(List.of(store.read(1, 1), store.read(1, entryCount))).containsOnly(PAYLOAD);
+                store.append(1, entryCount + 1, 1, PAYLOAD);
+                tasks.waitForCallback(store::sync);
+            }
+        }
+
+        assertThat(newestPath).doesNotExist();
+        assertThat(getSyncMarker()).isEmptyFile();
     }
 
     /** The larger commit extends the file, whose new size the crash loses. */
@@ -224,7 +310,7 @@ class SegmentedLogStoreTest {
         int entryCount = PAGE_BYTES / COMMIT_BYTES + 2;
         writeEntries(LARGE_SEGMENT_BYTES, entryCount);
         byte[] bytes = Files.readAllBytes(listSegments().get(0));
-        Arrays.fill(bytes, PAGE_BYTES, 2 * PAGE_BYTES, (byte) 0);
+        Arrays.fill(bytes, HEADER_BYTES + PAGE_BYTES, HEADER_BYTES + 2 * PAGE_BYTES, (byte) 0);
         Files.write(listSegments().get(0), bytes);
 
         try (SegmentedLogStore store = openStore(LARGE_SEGMENT_BYTES)) {
@@ -243,7 +329,7 @@ class SegmentedLogStoreTest {
     }
 
     @Test
-    void startAddsThePageCopyToAMarkerOfRelease060() throws IOException {
+    void startAddsThePageCopyToALogOfRelease060() throws IOException {
         writeEntries(LARGE_SEGMENT_BYTES, 5);
         removePageCopy();
         openStore(LARGE_SEGMENT_BYTES).close();
@@ -258,6 +344,7 @@ class SegmentedLogStoreTest {
     @Test
     void tornSyncMarkerIsNotCorruption() throws IOException {
         writeEntries(LARGE_SEGMENT_BYTES, 5);
+        SegmentFiles.convertToRelease062(directory);
         flipBit(getSyncMarker(), 0);
         try (SegmentedLogStore store = openStore(LARGE_SEGMENT_BYTES)) {
             assertThat(store.recover().get(0).terms()).hasSize(5);
@@ -391,6 +478,7 @@ class SegmentedLogStoreTest {
             }
             tasks.waitForCallback(store::sync);
         }
+        SegmentFiles.convertToRelease062(directory);
         flipBit(listSegments().get(0), 2 * PAYLOAD.size());
         deleteSyncMarker();
         try (SegmentedLogStore store = openStore(LARGE_SEGMENT_BYTES)) {
@@ -410,7 +498,8 @@ class SegmentedLogStoreTest {
         try (SegmentWriter writer = new SegmentWriter(directory, segment)) {
             writer.commitBatches(List.of(new Batch(segment), new Batch(segment)));
         }
-        flipBit(segment.path, 0);
+        SegmentFiles.convertToRelease062(directory);
+        flipBit(listSegments().get(0), 0);
         deleteSyncMarker();
 
         try (SegmentedLogStore store = openStore(LARGE_SEGMENT_BYTES)) {
@@ -457,18 +546,19 @@ class SegmentedLogStoreTest {
         }
     }
 
-    /** Writes two commits, and reverts the marker to the first. Returns the segment's file size after the first. */
+    /** Writes two commits as release 0.6.2, with the marker of the first. Returns the segment's file size after the first. */
     private int writeCommitWithoutMarkerUpdate(int payloadBytes) throws IOException {
+        long fileSize;
         try (SegmentedLogStore store = openStore(LARGE_SEGMENT_BYTES)) {
             store.append(1, 1, 1, PAYLOAD);
             tasks.waitForCallback(store::sync);
-            byte[] marker = Files.readAllBytes(getSyncMarker());
-            long fileSize = Files.size(listSegments().get(0));
+            fileSize = Files.size(listSegments().get(0)) - HEADER_BYTES;
             store.append(1, 2, 1, ByteString.copyFromUtf8("x".repeat(payloadBytes)));
             tasks.waitForCallback(store::sync);
-            Files.write(getSyncMarker(), marker);
-            return Math.toIntExact(fileSize);
         }
+        SegmentFiles.convertToRelease062(directory);
+        SegmentFiles.writeMarkerOfRelease062(listSegments().get(0), COMMIT_BYTES);
+        return Math.toIntExact(fileSize);
     }
 
     /** Returns the file size that the marker records. */
@@ -482,9 +572,9 @@ class SegmentedLogStoreTest {
         return fileSize;
     }
 
-    private void truncateFirstSegment(int fileSize) throws IOException {
+    private void truncateFirstSegment(int endOffset) throws IOException {
         Path path = listSegments().get(0);
-        Files.write(path, Arrays.copyOf(Files.readAllBytes(path), fileSize));
+        Files.write(path, Arrays.copyOf(Files.readAllBytes(path), getRecordsOffset(path) + endOffset));
     }
 
     private void assertCorrupt(int segmentBytes, String problem) {
@@ -505,8 +595,9 @@ class SegmentedLogStoreTest {
         }
     }
 
-    /** Leaves only the location and its checksum, as in release 0.6.0, so that damage in the last page is not repaired. */
+    /** Converts the log to that of release 0.6.0, so that damage in the last page is not repaired. */
     private void removePageCopy() throws IOException {
+        SegmentFiles.convertToRelease062(directory);
         Files.write(getSyncMarker(), Arrays.copyOf(Files.readAllBytes(getSyncMarker()), 20));
     }
 
@@ -514,14 +605,21 @@ class SegmentedLogStoreTest {
         return listFiles(".synced").get(0);
     }
 
+    private static int getRecordsOffset(Path path) {
+        Segment segment = Segment.parsePath(path);
+        return segment == null ? 0 : segment.recordsOffset;
+    }
+
+    /** In a segment, {@code offset} counts from the first record. */
     private static void flipBit(Path path, int offset) throws IOException {
         byte[] bytes = Files.readAllBytes(path);
-        bytes[offset] ^= 1;
+        bytes[getRecordsOffset(path) + offset] ^= 1;
         Files.write(path, bytes);
     }
 
     private void revertRandomSectors(Path path, byte[] before) throws IOException {
         byte[] bytes = Files.readAllBytes(path);
+        SegmentFiles.revertSlotWrittenAfterSync(path, bytes, before);
         for (int sectorOffset = 0; sectorOffset < bytes.length; sectorOffset += SECTOR_BYTES) {
             if (random.nextInt(5) == 0) {
                 for (int offset = sectorOffset;

@@ -1,5 +1,7 @@
 package io.shardfence.storage.segment;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -25,8 +27,6 @@ class SyncOrderTest {
     private static final String WRITE_EVENT = "jdk.FileWrite";
     private static final String SYNC_EVENT = "jdk.FileForce";
     private static final int LARGE_COMMIT_BYTES = 600_000;
-    private static final List<String> CALLS_WITHOUT_PAGE_COPY = List.of(
-            "write marker", "sync marker", "sync directory", "write 1", "sync 1", "write marker", "sync marker");
 
     @TempDir
     private Path directory;
@@ -53,11 +53,12 @@ class SyncOrderTest {
 
         // The first segment may take one commit or two.
         assertThat(readCalls(recordingPath, logDirectory))
-                .endsWith("write 1", "sync 1", "sync directory", "write 2", "sync 2", "write marker", "sync marker");
+                .endsWith("write 1", "sync 1", "sync directory", "write 2", "sync 2", "write 2", "sync directory");
     }
 
-    @Test
-    void markerIsSyncedAfterEachCommitAndBeforeItsCallback() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void commitIsSyncedOnceUnlessASecondSyncIsRequested(boolean requestsSecondSync) throws IOException {
         TaskQueue tasks = new TaskQueue();
         Path logDirectory = directory.resolve("log");
         Path recordingPath = directory.resolve("calls.jfr");
@@ -77,64 +78,24 @@ class SyncOrderTest {
             tasks.waitForCallback(store::sync);
             recording.start();
             store.append(1, 2, 1, ByteString.EMPTY);
+            if (requestsSecondSync) {
+                store.requestSecondSync();
+            }
             tasks.waitForCallback(store::sync);
             recording.dump(recordingPath);
         }
 
         assertThat(readCalls(recordingPath, logDirectory))
-                .containsExactly("write 1", "sync 1", "write marker", "sync marker");
-    }
-
-    /** After a failed sync Linux keeps the pages readable but clean, so another sync alone would write nothing. */
-    @Test
-    void recoveryRewritesTheLastCommitBeforeItSyncs() throws IOException {
-        Path logDirectory = writeLargeCommits();
-        emptyMarker(logDirectory);
-
-        assertThat(countBytesRewrittenByRecovery(logDirectory, CALLS_WITHOUT_PAGE_COPY))
-                .isEqualTo(3 * LARGE_COMMIT_BYTES - SyncMarker.getPageOffset(2 * LARGE_COMMIT_BYTES));
-    }
-
-    /** A failed sync leaves the marker of the commit before it. */
-    @Test
-    void recoveryRewritesTheCommitThatFollowsTheMarker() throws IOException {
-        Path logDirectory = writeLargeCommits();
-        byte[] marker = Files.readAllBytes(findMarker(logDirectory));
-        Segment segment = LogRecovery.recoverIndex(logDirectory).segments.getNewest();
-        try (SegmentWriter writer = new SegmentWriter(logDirectory, segment)) {
-            writer.commitBatches(
-                    Stream.generate(() -> new Batch(segment)).limit(200).toList());
-        }
-        Files.write(findMarker(logDirectory), marker);
-        List<String> expectedCalls =
-                List.of("sync marker", "sync directory", "write 1", "sync 1", "write marker", "sync marker");
-
-        assertThat(countBytesRewrittenByRecovery(logDirectory, expectedCalls))
-                .isEqualTo(3 * LARGE_COMMIT_BYTES % SyncMarker.PAGE_BYTES + 200 * LogRecord.HEADER_BYTES);
-    }
-
-    @Test
-    void recoveryRewritesEveryBatchOfTheLastCommit() throws IOException {
-        Path logDirectory = Files.createDirectory(directory.resolve("log"));
-        Segment segment = Segment.create(logDirectory, 1);
-        try (SegmentWriter writer = new SegmentWriter(logDirectory, segment)) {
-            writer.commitBatches(List.of(new Batch(segment)));
-            writer.commitBatches(
-                    Stream.generate(() -> new Batch(segment)).limit(200).toList());
-        }
-        emptyMarker(logDirectory);
-
-        assertThat(countBytesRewrittenByRecovery(logDirectory, CALLS_WITHOUT_PAGE_COPY))
-                .isEqualTo(segment.byteCount);
+                .isEqualTo(List.of("write 1", "sync 1", "write 1", "sync 1").subList(0, requestsSecondSync ? 4 : 3));
     }
 
     /** A power failure during the recovery can destroy each page that it writes. */
     @Test
-    void recoveryRewritesOnlyTheCopiedPageOfAnAcknowledgedCommit() throws IOException {
-        List<String> expectedCalls = List.of("sync marker", "sync directory", "write 1", "sync 1");
+    void recoverySyncsFirstAndThenRewritesOnlyOneSlotAndTheCopiedPage() throws IOException {
+        List<String> expectedCalls = List.of("sync 1", "write 1", "sync 1", "sync directory");
 
         assertThat(countBytesRewrittenByRecovery(writeLargeCommits(), expectedCalls))
-                .isEqualTo(3 * LARGE_COMMIT_BYTES % SyncMarker.PAGE_BYTES);
+                .isEqualTo(CommitSlot.SLOT_BYTES + 3 * LARGE_COMMIT_BYTES % CommitSlot.PAGE_BYTES);
     }
 
     private Path writeLargeCommits() {
@@ -148,17 +109,6 @@ class SyncOrderTest {
             }
         }
         return logDirectory;
-    }
-
-    /** Nothing then shows that the last commit was synced. */
-    private static void emptyMarker(Path logDirectory) throws IOException {
-        Files.write(findMarker(logDirectory), new byte[0]);
-    }
-
-    private static Path findMarker(Path logDirectory) throws IOException {
-        try (DirectoryStream<Path> markers = Files.newDirectoryStream(logDirectory, "*.synced")) {
-            return markers.iterator().next();
-        }
     }
 
     private long countBytesRewrittenByRecovery(Path logDirectory, List<String> expectedCalls) throws IOException {
