@@ -53,8 +53,8 @@ class StoreReplacementTest {
         waitUntilHealthy();
         cluster.killNode("server-2");
         Path segment = cluster.findLargestFile("server-2", "log", ".log");
-        int syncedOffset =
-                FIRST_RECORD_OFFSET + ByteBuffer.wrap(Files.readAllBytes(segment)).getInt(SLOT_END_FIELD_OFFSET);
+        int syncedOffset = FIRST_RECORD_OFFSET
+                + ByteBuffer.wrap(Files.readAllBytes(segment)).getInt(SLOT_END_FIELD_OFFSET);
         FaultyDisk disk = new FaultyDisk(cluster);
         int blockBytes = FaultyDisk.LARGE_BLOCK_BYTES;
         disk.addBadBlock(segment, hasLargeBlocks ? (syncedOffset / blockBytes + 1) * blockBytes : syncedOffset);

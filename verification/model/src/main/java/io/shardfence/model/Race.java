@@ -195,11 +195,22 @@ public enum Race implements KnownRace {
     TERM_IDENTIFIES_ENTRY(
             Bounds.RESTORED_VOLUMES, "AcknowledgedEntryIsHeld", "Logs match if their terms and indexes do."),
     SINGLE_SLOT(Bounds.TORN_COMMITS, "AcknowledgedRecordsSurvive", "A commit overwrites the slot of its predecessor."),
-    START_WITHOUT_SYNC(Bounds.TORN_COMMITS, "AcknowledgedRecordsSurvive", "A start trusts log pages that a killed process left in the caches."),
-    START_READS_PAGE_CACHE(Bounds.TORN_COMMITS, "AcknowledgedRecordsSurvive", "A start trusts log pages that a failed sync dropped."),
-    UNSYNCED_SEGMENT_END(Bounds.TORN_COMMITS, "NoFalseCorruption", "A log segment is created before its predecessor is synced."),
-    NO_SECOND_SYNC(Bounds.DAMAGED_COMMITS, "AcknowledgedRecordsSurvive", "A small group takes damage to its last commit for a torn write."),
-    SYNCED_SLOT_IS_OVERWRITTEN(Bounds.DAMAGED_COMMITS, "AcknowledgedRecordsSurvive", "A commit overwrites the slot that proves its predecessor complete."),
+    START_WITHOUT_SYNC(
+            Bounds.TORN_COMMITS,
+            "AcknowledgedRecordsSurvive",
+            "A start trusts log pages that a killed process left in the caches."),
+    START_READS_PAGE_CACHE(
+            Bounds.TORN_COMMITS, "AcknowledgedRecordsSurvive", "A start trusts log pages that a failed sync dropped."),
+    UNSYNCED_SEGMENT_END(
+            Bounds.TORN_COMMITS, "NoFalseCorruption", "A log segment is created before its predecessor is synced."),
+    NO_SECOND_SYNC(
+            Bounds.DAMAGED_COMMITS,
+            "AcknowledgedRecordsSurvive",
+            "A small group takes damage to its last commit for a torn write."),
+    SYNCED_SLOT_IS_OVERWRITTEN(
+            Bounds.DAMAGED_COMMITS,
+            "AcknowledgedRecordsSurvive",
+            "A commit overwrites the slot that proves its predecessor complete."),
     LATE_LOG_WINS_VOTE(Bounds.RESTORED_VOLUMES, "ServedEntrySurvives", "A vote compares only the ends of two logs."),
     EVICTED_BRANCH_MATCHES(
             Bounds.EVICTED_BRANCHES,

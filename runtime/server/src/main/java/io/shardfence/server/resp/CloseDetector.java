@@ -88,6 +88,10 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
     /** A close that the router's own lag may have delayed lies before this offset of the input. */
     private long laggedCloseOffset;
 
+    /** How long the router has polled the socket while a proof was needed. A stall of any length counts as 1 ms. */
+    private long pollingMs;
+
+    private boolean tickScheduled;
     private boolean checkScheduled;
     private boolean pollCheckScheduled;
     private boolean closed;
@@ -98,6 +102,7 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
         final Consumer<Caller> abandonment = abandonments.get();
         final List<Runnable> waiters = List.copyOf(newWaiters);
         final long startOffset = readBytes;
+        final long startPollingMs = pollingMs;
         /** An earlier close lies before this offset of the input. */
         final long closeOffset = getCloseOffset();
 
@@ -115,6 +120,7 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
             boolean isReading,
             long suspicionCount,
             long readBytes,
+            long pollingMs,
             long writeCount,
             boolean isWriting,
             long proofCount) {
@@ -193,6 +199,7 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
         if (!checkScheduled) {
             startProof();
         }
+        scheduleTick();
         CheckStart start = captureState();
         if (start.isReading() && !hasBacklog && !pollCheckScheduled) {
             pollCheckScheduled = true;
@@ -211,6 +218,19 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
         hasBacklog = false;
         caller.finalizeAbandonment();
         finishAllProofs();
+    }
+
+    private void scheduleTick() {
+        if (!tickScheduled && needsProof()) {
+            tickScheduled = true;
+            var unused = channel.eventLoop().schedule(this::runTick, 1, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void runTick() {
+        tickScheduled = false;
+        pollingMs += channel.config().isAutoRead() ? 1 : 0;
+        scheduleTick();
     }
 
     /** Only the oldest proof spends a probe, which then serves all that are pending. */
@@ -238,6 +258,7 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
                 channel.config().isAutoRead(),
                 suspicionCount,
                 readBytes,
+                pollingMs,
                 replies.getWriteCount(),
                 replies.isWriting(),
                 proofCount);
@@ -327,9 +348,20 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
     }
 
     private boolean isLiveStream(PendingProof proof, CheckStart start) {
+        // The ten intervals of a fast stream outlast a backlog only if the receive window was open that long.
+        boolean hasPolled = pollingMs - proof.startPollingMs
+                >= FAST_STREAM_INTERVAL_COUNT * getIntervalMs(tcpStateReader.apply(channel));
         boolean isSlow = readBytes - start.readBytes() < MAX_STREAM_BYTES;
         return start.isReading()
-                && proof.keptUpIntervalCount >= (isSlow ? SLOW_STREAM_INTERVAL_COUNT : FAST_STREAM_INTERVAL_COUNT);
+                && proof.keptUpIntervalCount >= (isSlow ? SLOW_STREAM_INTERVAL_COUNT : FAST_STREAM_INTERVAL_COUNT)
+                && (hasPolled || !mayBePaced(proof, start));
+    }
+
+    /** While the router does not poll, its receive window closes, so that time says nothing about the link's rate. */
+    private boolean mayBePaced(PendingProof proof, CheckStart start) {
+        long openMs = Math.min(getIntervalMs(tcpStateReader.apply(channel)), pollingMs - start.pollingMs());
+        return readBytes - start.readBytes() >= MIN_BACKLOG_BYTES_PER_MS * openMs
+                && readBytes - proof.startOffset < MAX_SEND_BUFFER_BYTES;
     }
 
     private boolean isComplete(PendingProof proof, CheckStart start, CheckStart lastPollStart) {
@@ -337,10 +369,8 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
         boolean hasOutput = start.writeCount() > proof.writeCount
                 || (start.follows(proof) && start.isWriting() && replies.isWriting());
         // A half-closed socket accepts output, so the input goes first while there is more to read.
-        long intervalMs = getIntervalMs(tcpStateReader.apply(channel));
-        boolean mayBePaced = readBytes - start.readBytes() >= MIN_BACKLOG_BYTES_PER_MS * intervalMs
-                && readBytes - proof.startOffset < MAX_SEND_BUFFER_BYTES;
-        boolean isReadingBacklog = channel.config().isAutoRead() && (mayBePaced || hasReadBacklog(lastPollStart));
+        boolean isReadingBacklog =
+                channel.config().isAutoRead() && (mayBePaced(proof, start) || hasReadBacklog(lastPollStart));
         return readBytes > proof.closeOffset || (hasOutput && !isReadingBacklog);
     }
 

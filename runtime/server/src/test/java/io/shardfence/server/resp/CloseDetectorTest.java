@@ -385,6 +385,22 @@ class CloseDetectorTest {
         assertThat(keyspace.getPendingCount()).isZero();
     }
 
+    /** The receive window is closed during each stall, so an interval delivers less than the link could have. */
+    @ParameterizedTest
+    @CsvSource({"4, 6", "3, 9", "5, 5", "6, 13", "2, 30"})
+    void pacedBacklogIsNotConfirmedWhenTheRouterStallsBetweenItsBursts(int runningMs, long stallMs) {
+        connection.tcpState = new TcpState(true, 0, false, false, 0, 0);
+        connection.exchangeBytes("PING\n" + CONTENDED_WRITE.repeat(20));
+
+        // 4 MB at 400 Mbit/s.
+        for (int burstIndex = 1; burstIndex <= 80; burstIndex++) {
+            connection.sendBytes(CONTENDED_WRITE.repeat(50));
+            connection.stallLoop(burstIndex % runningMs == 0 ? stallMs : 1);
+        }
+
+        assertThat(keyspace.getPendingCount()).isZero();
+    }
+
     /** Each receive window takes a busy router two full polls and a short one. */
     @ParameterizedTest
     @ValueSource(longs = {2, 3, 4, 5, 6, 7, 8, 10})

@@ -58,7 +58,10 @@ record CommitSlot(int syncedOffset, int endOffset, ByteBuffer lastPage) {
                 slots.add(new Stored(index, new CommitSlot(bytes.getInt(SYNCED_FIELD_OFFSET), endOffset, lastPage)));
             }
         }
-        slots.sort(Comparator.comparing(Stored::slot, Comparator.comparingInt(CommitSlot::endOffset).thenComparingInt(CommitSlot::syncedOffset)).reversed());
+        slots.sort(Comparator.comparing(
+                        Stored::slot,
+                        Comparator.comparingInt(CommitSlot::endOffset).thenComparingInt(CommitSlot::syncedOffset))
+                .reversed());
         return slots;
     }
 

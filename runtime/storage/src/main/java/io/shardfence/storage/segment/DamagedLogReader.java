@@ -5,7 +5,6 @@ import io.shardfence.protocol.env.DamagedStores.LogEnd;
 import io.shardfence.storage.StorageException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package io.shardfence.storage.segment;
 
-import com.sun.nio.file.ExtendedOpenOption;
 import io.shardfence.storage.StorageException;
 import io.shardfence.storage.UnreadableBlockException;
 import java.io.IOException;
@@ -8,14 +7,10 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Rebuilds the index from the segment files, and reports their corruption. */
 final class LogRecovery {
@@ -23,6 +18,7 @@ final class LogRecovery {
     private final SyncMarker marker;
     /** A repair may change files, and reads summaries in place of their segments. */
     private final boolean repairs;
+
     private ByteBuffer buffer = ByteBuffer.allocate(0);
 
     private boolean requiresSyncMarker;

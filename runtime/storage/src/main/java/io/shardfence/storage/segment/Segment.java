@@ -153,6 +153,7 @@ final class Segment {
     }
 
     StorageException createChecksumError(int offset) {
-        return StorageException.forCorruption("checksum mismatch at offset " + (recordsOffset + offset) + " of " + path);
+        return StorageException.forCorruption(
+                "checksum mismatch at offset " + (recordsOffset + offset) + " of " + path);
     }
 }

@@ -83,7 +83,8 @@ final class SegmentWriter implements AutoCloseable {
             writeFreeSlot();
             syncFile();
             freeSlotIndex = 1 - freeSlotIndex;
-            // This tells later damage to the commit from a torn write. Without a second sync, a power failure can lose it.
+            // This tells later damage to the commit from a torn write. Without a second sync, a power failure can lose
+            // it.
             writeFreeSlot();
             if (batches.stream().anyMatch(batch -> batch.needsSecondSync)) {
                 syncFile();

@@ -1,6 +1,5 @@
 package io.shardfence.storage.directory;
 
-import io.shardfence.storage.segment.SegmentFiles;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,6 +13,7 @@ import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.storage.StorageException;
 import io.shardfence.storage.TaskQueue;
 import io.shardfence.storage.rocks.RocksStateStore;
+import io.shardfence.storage.segment.SegmentFiles;
 import io.shardfence.storage.segment.SegmentedLogStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
