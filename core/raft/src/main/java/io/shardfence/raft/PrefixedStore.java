@@ -1,5 +1,6 @@
 package io.shardfence.raft;
 
+import io.shardfence.protocol.env.BulkVisitor;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.env.KeyValueStore.FailureRecord;
@@ -81,6 +82,16 @@ public final class PrefixedStore implements KeyValueStore {
                         onEnd);
     }
 
+    @Override
+    public void markVersion(KeyRange range, int version) {
+        getOpenStore().markVersion(addPrefix(range), version);
+    }
+
+    @Override
+    public void unmarkVersions(KeyRange range, int lastKeptVersion, int currentVersion) {
+        getOpenStore().unmarkVersions(addPrefix(range), lastKeptVersion, currentVersion);
+    }
+
     private KeyValueStore getOpenStore() {
         if (closed) {
             throw new IllegalStateException("a closed state machine used the store " + Arrays.toString(prefix));
@@ -125,8 +136,13 @@ public final class PrefixedStore implements KeyValueStore {
         }
 
         @Override
-        public void readBulkPage(List<KeyRange> ranges, int maxBytes, Consumer<StorePage> onPage) {
-            snapshot.readBulkPage(addPrefixes(ranges), maxBytes, page -> onPage.accept(convertPage(page)));
+        public void scanRows(
+                List<KeyRange> ranges, int minVersion, BulkVisitor visitor, Consumer<byte @Nullable []> onEnd) {
+            snapshot.scanRows(
+                    addPrefixes(ranges),
+                    minVersion,
+                    (key, keyOffset, value) -> visitor.visitRow(key, keyOffset + prefix.length, value),
+                    nextKey -> onEnd.accept(convertNextKey(nextKey)));
         }
 
         /** {@code newPrefix} is absolute, so that the file can be ingested into any namespace. */

@@ -102,7 +102,7 @@ final class PinnedCut {
     /** Reads a page for the replica that backs it up. A repeated or excess request is ignored. */
     void readDigest(long requestId, CutPageRequest request, Consumer<ScrubDigest> onDigest) {
         if (digestRequestIds.size() < MAX_DIGEST_READ_COUNT && digestRequestIds.add(requestId)) {
-            rows.readPage(request, 0, (page, digest) -> {
+            rows.readDigest(request, digest -> {
                 digestRequestIds.remove(requestId);
                 onDigest.accept(digest);
             });
@@ -126,18 +126,16 @@ final class PinnedCut {
     private void readSnapshotPage(RowCursor from, Consumer<@Nullable RowPage> onPage) {
         readConfirmedPage(
                 createPageRequest(from, 1).build(),
-                0,
                 page -> onPage.accept(new RowPage(page.rows().get(), page.next())),
                 () -> onPage.accept(null));
     }
 
     /** No page is passed on before its confirmation, so another replica may continue from any progress of an upload. */
     private void readConfirmedPage(
-            CutPageRequest request, int minVersion, Consumer<CutPage> onPage, Runnable onMismatch) {
+            CutPageRequest request, Consumer<CutPage> onPage, Runnable onMismatch) {
         CutConfirmer.Confirmation confirmation = confirmer.beginConfirmation(request);
         rows.readPage(
                 request,
-                minVersion,
                 (page, digest) -> confirmation.awaitVerdict(digest, accepted -> {
                     if (accepted) {
                         onPage.accept(page);
@@ -172,7 +170,10 @@ final class PinnedCut {
         }
         onRead.run();
         CutPageRequest.Builder request = createPageRequest(from, PAGES_PER_READ).setDeleteVersion(deleteVersion);
-        readConfirmedPage(request.build(), minVersion, onPage, this::failUpload);
+        if (minVersion > 0) {
+            request.setMinVersion(minVersion).setMaxChunkCount(rows.getPageChunkCount());
+        }
+        readConfirmedPage(request.build(), onPage, this::failUpload);
     }
 
     private CutPageRequest.Builder createPageRequest(RowCursor from, int pageCount) {

@@ -30,6 +30,8 @@ public final class FakeDisk implements HistoryStore {
     private static final long FLUSH_RETRY_INTERVAL_MS = 100;
     private static final long MAX_RECLAIM_DELAY_US = 2_000_000;
 
+    final FakeVersionMarks versionMarks = new FakeVersionMarks();
+
     private final FakeScheduler scheduler;
     private final RandomGenerator random;
     private final ArrayDeque<Consumer<LogImage>> unsyncedLogWrites = new ArrayDeque<>();

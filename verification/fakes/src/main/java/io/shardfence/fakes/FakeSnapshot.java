@@ -1,5 +1,6 @@
 package io.shardfence.fakes;
 
+import io.shardfence.protocol.env.BulkVisitor;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.RowCheck;
 import io.shardfence.protocol.env.StorePage;
@@ -53,6 +54,16 @@ final class FakeSnapshot implements StoreSnapshot {
                 onDamage.accept(new StorePage(keys.subList(0, count), values.subList(0, count), null));
             }
         });
+    }
+
+    @Override
+    public void scanRows(
+            List<KeyRange> ranges, int minVersion, BulkVisitor visitor, Consumer<byte @Nullable []> onEnd) {
+        StateImage skipped = store.getVersionMarks().findSkippedImage(range, minVersion);
+        byte[] nextKey = visitRows(
+                ranges,
+                (key, value) -> skipped.get(key) == image.get(key) || visitor.visitRow(key, 0, ByteBuffer.wrap(value)));
+        scheduleCompletion(ranges, () -> onEnd.accept(nextKey), damage -> {});
     }
 
     @Override

@@ -170,6 +170,24 @@ public final class FakeStateStore implements StateStore {
         return new FakeSnapshot(this, range, image, () -> {});
     }
 
+    @Override
+    public void markVersion(KeyRange range, int version) {
+        if (!process.isCrashed()) {
+            getVersionMarks().markVersion(range, version, image);
+        }
+    }
+
+    @Override
+    public void unmarkVersions(KeyRange range, int lastKeptVersion, int currentVersion) {
+        if (!process.isCrashed()) {
+            getVersionMarks().unmarkVersions(range, lastKeptVersion, currentVersion);
+        }
+    }
+
+    FakeVersionMarks getVersionMarks() {
+        return disk.versionMarks;
+    }
+
     /** It becomes durable with the next flush. */
     @Override
     public StoreSnapshot openCheckpoint(KeyRange range, ByteString label) {

@@ -48,6 +48,16 @@ public interface KeyValueStore extends StoreReader {
      */
     void ingestTable(long tableId, @Nullable FailureRecord failureRecord, Consumer<Boolean> onEnd);
 
+    /**
+     * Declares that no row of {@code range} has had {@code version} or a later one so far, which lets {@link
+     * StoreSnapshot#scanRows} skip all that is written up to now. The mark is local to this store, and is durable before any
+     * later ingestion. Two marked ranges are equal or disjoint. See journal/decisions/incremental-reads.md.
+     */
+    void markVersion(KeyRange range, int version);
+
+    /** Withdraws the marks above {@code lastKeptVersion}, and declares that rows may have had any version up to {@code currentVersion}. */
+    void unmarkVersions(KeyRange range, int lastKeptVersion, int currentVersion);
+
     @SuppressWarnings("ArrayRecordComponent")
     record FailureRecord(byte[] key, byte[] value) {}
 }

@@ -1,5 +1,7 @@
 package io.shardfence.protocol.env;
 
+import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -28,9 +30,32 @@ public interface StoreSnapshot extends AutoCloseable {
             Consumer<StorePage> onPage,
             Consumer<StorePage> onDamage);
 
-    /** As {@link #readPage}, for a long scan: it reads ahead, bypasses the cache, and runs at a low priority under the pacer. */
+    /**
+     * Visits a part of a long scan: it reads ahead, bypasses the cache, and runs at a low priority under the pacer. {@code
+     * onEnd} gets the key that {@code visitor} refused, or null if it took all, and never runs if a block is damaged.
+     *
+     * <p>If {@code minVersion} is positive, rows of earlier {@link KeyValueStore#markVersion versions} may be left out, and their
+     * overwritten or deleted values may appear instead. The visitor must ignore all rows of those versions.
+     */
+    void scanRows(List<KeyRange> ranges, int minVersion, BulkVisitor visitor, Consumer<byte @Nullable []> onEnd);
+
+    /** As {@link #readPage}, by {@link #scanRows}. */
     default void readBulkPage(List<KeyRange> ranges, int maxBytes, Consumer<StorePage> onPage) {
-        readPage(ranges, Integer.MAX_VALUE, maxBytes, onPage);
+        List<byte[]> keys = new ArrayList<>();
+        List<byte[]> values = new ArrayList<>();
+        long[] byteCount = {0};
+        BulkVisitor collector = (key, keyOffset, value) -> {
+            if (byteCount[0] >= maxBytes) {
+                return false;
+            }
+            byte[] valueCopy = new byte[value.limit()];
+            value.get(0, valueCopy);
+            byteCount[0] += key.length + valueCopy.length;
+            keys.add(Arrays.copyOfRange(key, keyOffset, key.length));
+            values.add(valueCopy);
+            return true;
+        };
+        scanRows(ranges, 0, collector, nextKey -> onPage.accept(new StorePage(keys, values, nextKey)));
     }
 
     /**

@@ -31,6 +31,9 @@ public final class Copy {
     /** Recipient: the row versions at which the copy has added delete records. */
     final Set<Integer> deleteVersions;
 
+    /** The shard's row version when the copy began. */
+    final int firstRowVersion;
+
     CopyCursor cursor;
     PrepareMove prepare;
     long byteCount;
@@ -57,6 +60,7 @@ public final class Copy {
         firstIndex = stored.getFirstIndex();
         lastChange = stored.getLastChange();
         deleteVersions = new TreeSet<>(stored.getDeleteVersionsList());
+        firstRowVersion = stored.getFirstRowVersion();
         cursor = stored.getCursor();
         prepare = stored.getPrepare();
         byteCount = stored.getByteCount();
@@ -183,6 +187,7 @@ public final class Copy {
                 .setFirstIndex(firstIndex)
                 .setLastChange(lastChange)
                 .addAllDeleteVersions(deleteVersions)
+                .setFirstRowVersion(firstRowVersion)
                 .setCursor(cursor)
                 .setPrepare(prepare)
                 .setByteCount(byteCount)

@@ -93,6 +93,10 @@ public final class DirectiveActions {
             state.env.tracer().hitProbe(ShardProbe.SPLIT_WRITE_RECORD_TRAVELLED);
         }
         state.mergeRowVersioning(copy.prepare.getRowVersioning());
+        if (!copy.outgoing && copy.firstRowVersion < state.getRowFormat().getVersion()) {
+            // The donor may have reached each later version first.
+            state.unmarkVersionsAbove(copy.firstRowVersion);
+        }
         state.deleteRecords.dropVersionsBelow(copy.prepare.getMinDeleteVersion());
         state.writeRecords.importRecords(copy.prepare);
         state.writeRecords.enforceLimits();
@@ -153,7 +157,7 @@ public final class DirectiveActions {
 
     private @Nullable Copy beginCopy(CopyDirective listed) {
         Copy copy = new Copy(
-                state.shard, StoredCopy.newBuilder().setDirective(listed).build());
+                state.shard, StoredCopy.newBuilder().setDirective(listed).setFirstRowVersion(state.getRowFormat().getVersion()).build());
         if (copy.ranges.isEmpty() || !copy.ranges.stream().allMatch(range -> matchesOwnership(copy, range))) {
             LOG.error("shard={} copy={} has ranges that contradict the shard's ownership", state.shard, copy.getId());
             return null;

@@ -47,19 +47,19 @@ final class LegacyRowFormat {
     }
 
     int getValueLength(byte[] stored) {
-        return stored.length - (hasTrailer(stored) ? TRAILER_BYTES : 0);
+        return stored.length - (hasTrailer(ByteBuffer.wrap(stored)) ? TRAILER_BYTES : 0);
     }
 
-    int decodeVersion(byte[] stored) {
-        return hasTrailer(stored) ? ByteBuffer.wrap(stored).getInt(stored.length - TRAILER_BYTES) : 0;
+    int decodeVersion(ByteBuffer stored) {
+        return hasTrailer(stored) ? stored.getInt(stored.limit() - TRAILER_BYTES) : 0;
     }
 
-    private boolean hasTrailer(byte[] stored) {
-        if (stored.length < TRAILER_BYTES) {
+    private boolean hasTrailer(ByteBuffer stored) {
+        if (stored.limit() < TRAILER_BYTES) {
             return false;
         }
         for (byte[] marker : markers) {
-            if (Arrays.equals(stored, stored.length - marker.length, stored.length, marker, 0, marker.length)) {
+            if (stored.slice(stored.limit() - marker.length, marker.length).equals(ByteBuffer.wrap(marker))) {
                 return true;
             }
         }

@@ -1,5 +1,7 @@
 package io.shardfence.shard.state;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.env.BackupWorkers.CutPage;
 import io.shardfence.protocol.env.StorePage;
@@ -16,6 +18,9 @@ import java.util.stream.IntStream;
 
 /** A shard's rows and delete records as of its creation. Callbacks never run after {@link #close}. */
 public final class PinnedRows implements AutoCloseable {
+    private static final long MAX_SCANNED_PAGE_BYTES = 256 << 20;
+
+    private final long byteCount;
     private final ChunkSpace space;
     private final RowFormat format;
     private final List<ChunkRange> chunks;
@@ -25,6 +30,7 @@ public final class PinnedRows implements AutoCloseable {
     private final int minDeleteVersion;
 
     public PinnedRows(ShardState state) {
+        byteCount = state.getByteCount();
         space = state.getSpace();
         format = state.getRowFormat();
         chunks = state.ownership.getOwnedRanges();
@@ -52,23 +58,19 @@ public final class PinnedRows implements AutoCloseable {
         return IntStream.rangeClosed(minVersion, maxDeleteVersion).boxed().toList();
     }
 
-    /** Passes on the scanned rows of {@code minVersion} or later, and the digest of all. A deleted key is a row with an empty value. */
-    public void readPage(CutPageRequest request, int minVersion, BiConsumer<CutPage, ScrubDigest> onPage) {
-        RowCursor from = request.getFrom();
-        int version = request.getDeleteVersion();
-        if (version == 0) {
-            rows.readCheckedPage(
-                    from,
-                    request.getMaxBytes(),
-                    (page, hash) -> onPage.accept(createPage(page, minVersion), createDigest(page, hash)));
-            return;
-        }
-        byte[] firstKey = StoreKeys.encodeKey(StoreKeys.DELETE_RECORD, version, from.getPosition(), from.getKey());
-        deleteRecords.readPage(
-                DeleteRecords.listRanges(List.of(version), chunks, space, firstKey),
-                Integer.MAX_VALUE,
-                request.getMaxBytes(),
-                page -> onPage.accept(createPage(page, 0), createDigest(page, RowDigester.hashKeys(page))));
+    /** Returns the {@code max_chunk_count} that bounds a page's duration on a replica that can skip no file. */
+    public int getPageChunkCount() {
+        long chunkCount = chunks.stream().mapToLong(range -> range.getEnd() - range.getStart()).sum();
+        return (int) Math.max(1, chunkCount * Math.min(1, MAX_SCANNED_PAGE_BYTES / (double) Math.max(1, byteCount)));
+    }
+
+    /** Passes on the page's rows and their digest. A deleted key is a row with an empty value. */
+    public void readPage(CutPageRequest request, BiConsumer<CutPage, ScrubDigest> onPage) {
+        readPage(request, true, onPage);
+    }
+
+    public void readDigest(CutPageRequest request, Consumer<ScrubDigest> onDigest) {
+        readPage(request, false, (page, digest) -> onDigest.accept(digest));
     }
 
     @Override
@@ -77,33 +79,39 @@ public final class PinnedRows implements AutoCloseable {
         deleteRecords.close();
     }
 
-    private static ScrubDigest createDigest(StorePage page, long hash) {
+    private void readPage(CutPageRequest request, boolean keepsRows, BiConsumer<CutPage, ScrubDigest> onPage) {
+        if (request.getDeleteVersion() != 0) {
+            readDeletedKeys(request, onPage);
+            return;
+        }
+        CutPageScan scan = new CutPageScan(format, request, keepsRows);
+        rows.scanCutPage(
+                request,
+                scan,
+                next -> onPage.accept(
+                        new CutPage(scan::getRows, scan.getScannedByteCount(), next), createDigest(scan.getHash(), next)));
+    }
+
+    private void readDeletedKeys(CutPageRequest request, BiConsumer<CutPage, ScrubDigest> onPage) {
+        RowCursor from = request.getFrom();
+        int version = request.getDeleteVersion();
+        byte[] firstKey = StoreKeys.encodeKey(StoreKeys.DELETE_RECORD, version, from.getPosition(), from.getKey());
+        deleteRecords.readPage(
+                DeleteRecords.listRanges(List.of(version), chunks, space, firstKey),
+                Integer.MAX_VALUE,
+                request.getMaxBytes(),
+                page -> {
+                    byte[] nextKey = page.nextKey();
+                    RowCursor next = nextKey == null ? null : StoreKeys.decodeCursor(nextKey);
+                    long keyBytes = page.keys().stream().mapToLong(key -> key.length).sum();
+                    onPage.accept(
+                            new CutPage(() -> RowPage.decode(page, format::decodeUncheckedRow).rows(), keyBytes, next),
+                            createDigest(RowDigester.hashKeys(page), next));
+                });
+    }
+
+    private static ScrubDigest createDigest(long hash, @Nullable RowCursor next) {
         ScrubDigest.Builder digest = ScrubDigest.newBuilder().setHash(hash);
-        byte[] nextKey = page.nextKey();
-        return (nextKey == null ? digest : digest.setNext(StoreKeys.decodeCursor(nextKey))).build();
-    }
-
-    private CutPage createPage(StorePage page, int minVersion) {
-        long byteCount = 0;
-        for (int index = 0; index < page.keys().size(); index++) {
-            byteCount += page.keys().get(index).length + page.values().get(index).length;
-        }
-        byte[] nextKey = page.nextKey();
-        return new CutPage(
-                () -> decodeRows(page, minVersion),
-                byteCount,
-                nextKey == null ? null : StoreKeys.decodeCursor(nextKey));
-    }
-
-    private List<Row> decodeRows(StorePage page, int minVersion) {
-        List<Row> decoded = new ArrayList<>();
-        for (int index = 0; index < page.keys().size(); index++) {
-            byte[] value = page.values().get(index);
-            if (format.decodeVersion(value) >= minVersion) {
-                decoded.add(format.decodeUncheckedRow(
-                        StoreKeys.decodeKey(page.keys().get(index)), value));
-            }
-        }
-        return decoded;
+        return (next == null ? digest : digest.setNext(next)).build();
     }
 }

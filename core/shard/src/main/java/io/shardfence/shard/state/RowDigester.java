@@ -23,7 +23,7 @@ final class RowDigester implements RowCheck {
     @Override
     public boolean checkRow(byte[] key, ByteBuffer value) {
         long fingerprint = format.computeFingerprint(key, positionOffset, value);
-        hash += HASH.hashLong(fingerprint);
+        hash += hashFingerprint(fingerprint);
         damagedRowCount += fingerprint == RowFormat.DAMAGED ? 1 : 0;
         return fingerprint != RowFormat.DAMAGED;
     }
@@ -37,6 +37,10 @@ final class RowDigester implements RowCheck {
             count++;
         }
         return count;
+    }
+
+    static long hashFingerprint(long fingerprint) {
+        return HASH.hashLong(fingerprint);
     }
 
     /** For records that have no value. */

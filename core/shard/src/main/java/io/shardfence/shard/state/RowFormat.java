@@ -104,9 +104,8 @@ public final class RowFormat {
         return hasMarker(ByteBuffer.wrap(stored)) ? stored.length - TRAILER_BYTES : legacy.getValueLength(stored);
     }
 
-    int decodeVersion(byte[] stored) {
-        ByteBuffer buffer = ByteBuffer.wrap(stored);
-        return hasMarker(buffer) ? decodeVersion(buffer) : legacy.decodeVersion(stored);
+    int decodeVersion(ByteBuffer stored) {
+        return hasMarker(stored) ? decodeTrailerVersion(stored) : legacy.decodeVersion(stored);
     }
 
     /** Returns the check of a shard's whole store, whose own keys begin at {@code keyOffset}. Only rows have a checksum. It requires
@@ -133,7 +132,7 @@ public final class RowFormat {
         }
         if (hasMarker(stored)) {
             return matchesChecksum(storeKey, positionOffset, stored)
-                    ? (long) (decodeVersion(stored) & Integer.MAX_VALUE) << Integer.SIZE
+                    ? (long) (decodeTrailerVersion(stored) & Integer.MAX_VALUE) << Integer.SIZE
                             | Integer.toUnsignedLong(decodeChecksum(stored))
                     : DAMAGED;
         }
@@ -167,12 +166,12 @@ public final class RowFormat {
         return false;
     }
 
-    private static int decodeVersion(ByteBuffer stored) {
+    private static int decodeTrailerVersion(ByteBuffer stored) {
         return stored.getInt(stored.limit() - TRAILER_BYTES);
     }
 
     private static int decodeChecksum(ByteBuffer stored) {
-        return stored.getInt(stored.limit() - TRAILER_BYTES + Integer.BYTES) ^ decodeVersion(stored);
+        return stored.getInt(stored.limit() - TRAILER_BYTES + Integer.BYTES) ^ decodeTrailerVersion(stored);
     }
 
     private static boolean matchesChecksum(byte[] storeKey, int positionOffset, ByteBuffer stored) {

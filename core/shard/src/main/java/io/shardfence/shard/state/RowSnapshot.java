@@ -1,5 +1,7 @@
 package io.shardfence.shard.state;
 
+import org.jspecify.annotations.Nullable;
+import io.shardfence.protocol.wire.CutPageRequest;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.KeyValueStore;
@@ -17,6 +19,8 @@ import java.util.function.ObjLongConsumer;
 
 /** The rows of some ascending extents at one instant. Callbacks never run after {@link #close}. */
 public final class RowSnapshot implements AutoCloseable {
+    private static final String DAMAGE_CAUSE = "a scan, backup or snapshot";
+
     private final ChunkSpace space;
     private final RowFormat format;
     private final List<Extent> extents;
@@ -46,7 +50,7 @@ public final class RowSnapshot implements AutoCloseable {
     /** Reads from {@code from} until either limit is reached, with {@link #checkRows}. The callback never runs within the call. */
     public void readPage(RowCursor from, int maxRowCount, int maxBytes, Consumer<RowPage> onPage) {
         snapshot.readPage(
-                listRanges(from), maxRowCount, maxBytes, checkRows((page, hash) -> onPage.accept(decodePage(page))));
+                listRanges(from), maxRowCount, maxBytes, checkRows(onPage));
     }
 
     /** As {@link #readPage}, with the store's keys and values, and without a check. */
@@ -54,14 +58,27 @@ public final class RowSnapshot implements AutoCloseable {
         snapshot.readPage(listRanges(from), Integer.MAX_VALUE, maxBytes, onPage);
     }
 
-    /** As {@link #readCheckedPage}, with the values as their users wrote them. */
+    /** Reads a page of a long scan under the pacer, with {@link #checkRows}. The values are as their users wrote them. */
     public void readDecodedPage(RowCursor from, int maxBytes, Consumer<RowPage> onPage) {
-        readCheckedPage(from, maxBytes, (page, hash) -> onPage.accept(decodePage(page)));
+        readStorePage(from, maxBytes, checkRows(onPage));
     }
 
-    /** Reads a page of a long scan under the pacer, with {@link #checkRows}. */
-    void readCheckedPage(RowCursor from, int maxBytes, ObjLongConsumer<StorePage> onPage) {
-        readStorePage(from, maxBytes, checkRows(onPage));
+    /** {@code onEnd} gets the start of the next page, or null after the last. It never runs if a row is damaged. */
+    void scanCutPage(CutPageRequest request, CutPageScan scan, Consumer<@Nullable RowCursor> onEnd) {
+        RowCursor from = request.getFrom();
+        int firstChunk = space.getChunk(from.getPosition());
+        int endChunk = request.getMaxChunkCount() > 0
+                ? findChunkAfter(firstChunk, request.getMaxChunkCount())
+                : Integer.MAX_VALUE;
+        snapshot.scanRows(listRanges(from, endChunk), request.getMinVersion(), scan, nextKey -> {
+            if (scan.hasDamagedRow()) {
+                damageListener.accept(DAMAGE_CAUSE);
+            } else if (nextKey != null) {
+                onEnd.accept(StoreKeys.decodeCursor(nextKey));
+            } else {
+                onEnd.accept(endChunk == Integer.MAX_VALUE ? null : StoreKeys.createCursor(space, endChunk));
+            }
+        });
     }
 
     void readStorePage(RowCursor from, int maxBytes, Consumer<StorePage> onPage) {
@@ -97,14 +114,13 @@ public final class RowSnapshot implements AutoCloseable {
         snapshot.close();
     }
 
-    /** If a row is damaged, the replica is marked damaged as for a damaged block, and {@code onPage} never runs. Otherwise it also gets the rows' hash. */
-    private Consumer<StorePage> checkRows(ObjLongConsumer<StorePage> onPage) {
+    /** If a row is damaged, the replica is marked damaged as for a damaged block, and {@code onPage} never runs. */
+    private Consumer<StorePage> checkRows(Consumer<RowPage> onPage) {
         return page -> {
-            RowDigester digester = new RowDigester(format, StoreKeys.ID_PREFIX_BYTES);
-            if (digester.countIntactRows(page) < page.keys().size()) {
-                damageListener.accept("a scan, backup or snapshot");
+            if (countIntactRows(page) < page.keys().size()) {
+                damageListener.accept(DAMAGE_CAUSE);
             } else {
-                onPage.accept(page, digester.getHash());
+                onPage.accept(decodePage(page));
             }
         };
     }
@@ -117,15 +133,34 @@ public final class RowSnapshot implements AutoCloseable {
         return RowPage.decode(page, format::decodeUncheckedRow);
     }
 
+    /** Returns the chunk that follows {@code chunkCount} of these from {@code firstChunk}, or Integer.MAX_VALUE if none does. */
+    private int findChunkAfter(int firstChunk, int chunkCount) {
+        int remainingCount = chunkCount;
+        for (Extent extent : extents) {
+            int start = Math.max(firstChunk, extent.start());
+            if (remainingCount < extent.end() - start) {
+                return start + remainingCount;
+            }
+            remainingCount -= Math.max(0, extent.end() - start);
+        }
+        return Integer.MAX_VALUE;
+    }
+
     private List<KeyRange> listRanges(RowCursor from) {
+        return listRanges(from, Integer.MAX_VALUE);
+    }
+
+    private List<KeyRange> listRanges(RowCursor from, int endChunk) {
         int firstChunk = space.getChunk(from.getPosition());
         List<KeyRange> ranges = new ArrayList<>();
         for (Extent extent : extents) {
-            if (extent.start() > firstChunk) {
-                ranges.add(StoreKeys.encodeRows(extent, space));
-            } else if (extent.end() > firstChunk) {
+            int end = Math.min(endChunk, extent.end());
+            if (Math.max(firstChunk, extent.start()) < end) {
                 ranges.add(StoreKeys.encodeRange(
-                        StoreKeys.ROW, extent.storageId(), from, space.getLastPosition(extent.end() - 1)));
+                        StoreKeys.ROW,
+                        extent.storageId(),
+                        extent.start() > firstChunk ? StoreKeys.createCursor(space, extent.start()) : from,
+                        space.getLastPosition(end - 1)));
             }
         }
         return ranges;

@@ -87,6 +87,7 @@ public final class ShardState {
         rowFormat = new RowFormat(
                 checkpoint.hasRowVersioning() ? checkpoint.getRowVersioning() : fence.getRowVersioning(),
                 checkpoint.getChecksumMarkers());
+        unmarkVersionsAbove(rowFormat.getVersion());
         scrub = checkpoint.getScrub();
         space = new ChunkSpace(Math.max(1, fence.getChunkCount()));
         checkpoint.getGapsList().forEach(copies::recordGap);
@@ -407,8 +408,18 @@ public final class ShardState {
     /** Never lowers the row version or forgets a marker: after a rollback, the coordinator and the shards may disagree on both. */
     void mergeRowVersioning(RowVersioning versioning) {
         markCheckpointChanged();
+        if (versioning.getVersion() > rowFormat.getVersion()) {
+            store.markVersion(StoreKeys.getRowTableRange(), versioning.getVersion());
+        }
         rowFormat = rowFormat.mergeVersioning(versioning);
         deleteRecords.dropVersionsBelow(rowFormat.getVersion() - DeleteRecords.MAX_VERSION_COUNT + 1);
+    }
+
+    /** For rows that may have been stored before this replica reached their version. */
+    void unmarkVersionsAbove(int version) {
+        if (rowFormat.getVersion() > 0) {
+            store.unmarkVersions(StoreKeys.getRowTableRange(), version, rowFormat.getVersion());
+        }
     }
 
     /** A shard without chunks takes the marker of its first donor instead, so that a cluster has very few. */

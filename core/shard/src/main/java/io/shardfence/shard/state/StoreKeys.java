@@ -55,6 +55,10 @@ final class StoreKeys {
         return Long.MIN_VALUE | (storageId & Integer.MAX_VALUE) << Integer.SIZE | storageId >>> (Integer.SIZE - 1);
     }
 
+    static KeyRange getRowTableRange() {
+        return new KeyRange(new byte[] {ROW}, new byte[] {ROW + 1});
+    }
+
     static byte[] encodeRow(long storageId, RowAddress row) {
         return encodeKey(ROW, storageId, row.position(), row.key());
     }

@@ -9,6 +9,7 @@ import io.shardfence.protocol.RowChecksums;
 import io.shardfence.protocol.wire.ChecksumMarkers;
 import io.shardfence.protocol.wire.RowVersioning;
 import java.nio.ByteBuffer;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Random;
@@ -32,7 +33,7 @@ class RowFormatTest {
             byte[] stored = encodeValue(format, ByteString.copyFromUtf8(value));
             assertThat(format.decodeRow(ROW, stored))
                     .isEqualTo(RowChecksums.createRow(ROW.key(), ByteString.copyFromUtf8(value)));
-            assertThat(format.decodeVersion(stored)).isEqualTo(version);
+            assertThat(format.decodeVersion(ByteBuffer.wrap(stored))).isEqualTo(version);
             for (int bit = 0; bit < Byte.SIZE * stored.length; bit++) {
                 assertThat(format.decodeRow(ROW, flipBit(stored, bit)))
                         .as("value bit %d", bit)
@@ -59,7 +60,7 @@ class RowFormatTest {
             assertThat(stored).hasSize(length + (version == 0 ? 0 : 16));
             assertThat(upgraded.decodeRow(ROW, stored))
                     .isEqualTo(RowChecksums.createRow(ROW.key(), ByteString.copyFrom(value)));
-            assertThat(upgraded.decodeVersion(stored)).isEqualTo(version);
+            assertThat(upgraded.decodeVersion(ByteBuffer.wrap(stored))).isEqualTo(version);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.shardfence.storage.rocks;
 
+import org.rocksdb.AbstractTableFilter;
 import io.shardfence.protocol.env.KeyRange;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,15 @@ final class LiveRowSource implements RowSource {
         } finally {
             context.views().releaseSnapshot(base);
         }
+    }
+
+    @Override
+    public @Nullable AbstractTableFilter createFilter(int minVersion) throws RocksDBException {
+        // Once the view is open, the writer has made all earlier changes of the marks.
+        KeyRange range = context.threads().awaitResult(view).range;
+        StateDatabase database = context.database();
+        long mark = database.marks.findMark(range, minVersion);
+        return mark == 0 ? null : database.tableNumbers.createFilter(database.rocks, mark);
     }
 
     @Override

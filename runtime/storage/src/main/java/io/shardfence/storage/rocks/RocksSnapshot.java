@@ -1,5 +1,7 @@
 package io.shardfence.storage.rocks;
 
+import io.shardfence.protocol.env.BulkVisitor;
+import org.rocksdb.AbstractTableFilter;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.RowCheck;
 import io.shardfence.protocol.env.StorePage;
@@ -75,25 +77,35 @@ final class RocksSnapshot implements StoreSnapshot {
     }
 
     @Override
-    public void readBulkPage(List<KeyRange> ranges, int maxBytes, Consumer<StorePage> onPage) {
+    public void scanRows(
+            List<KeyRange> ranges, int minVersion, BulkVisitor visitor, Consumer<byte @Nullable []> onEnd) {
         List<KeyRange> checkedRanges = checkRanges(ranges);
-        // What is read beyond the end of the page is wasted.
-        long readaheadBytes = Math.min(StateDatabase.READAHEAD_BYTES, maxBytes / 2);
         referenceCount.incrementAndGet();
-        context.threads()
-                .bulkReaders
-                .submit(() -> runCall(() -> {
-                    BulkPage page = new BulkPage(maxBytes, context.tableFiles());
-                    StorePage finished = page.finish(visitRows(
-                            checkedRanges,
-                            () -> new ReadOptions().setFillCache(false).setReadaheadSize(readaheadBytes),
-                            page::addRow));
-                    context.threads().runOnLogicThread(() -> {
-                        if (!closed) {
-                            onPage.accept(finished);
-                        }
-                    });
-                }));
+        context.threads().bulkReaders.submit(() -> runCall(() -> {
+            byte[] nextKey = runBulkScan(checkedRanges, minVersion, visitor);
+            context.threads().runOnLogicThread(() -> {
+                if (!closed) {
+                    onEnd.accept(nextKey);
+                }
+            });
+        }));
+    }
+
+    /** RocksDB's own readahead grows with each file's scan. A fixed one would waste most of what it reads from small levels. */
+    private byte @Nullable [] runBulkScan(List<KeyRange> ranges, int minVersion, BulkVisitor visitor)
+            throws RocksDBException {
+        try (AbstractTableFilter filter = source.createFilter(minVersion)) {
+            BulkScan scan = new BulkScan(context.database().rocks, visitor, context.tableFiles());
+            byte[] nextKey = visitRows(
+                    ranges,
+                    () -> {
+                        ReadOptions options = new ReadOptions().setFillCache(false);
+                        return filter == null ? options : options.setTableFilter(filter);
+                    },
+                    (key, cursor) -> !closed && scan.visit(key, cursor));
+            scan.paceReads();
+            return nextKey;
+        }
     }
 
     @Override

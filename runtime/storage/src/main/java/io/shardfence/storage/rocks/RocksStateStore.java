@@ -1,5 +1,7 @@
 package io.shardfence.storage.rocks;
 
+import java.util.function.UnaryOperator;
+import io.shardfence.protocol.env.VersionMarks;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.env.DamagedKeysException;
 import io.shardfence.protocol.env.DiskUsage;
@@ -101,6 +103,8 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
         snapshotContext = new RocksSnapshot.Context(database, threads, errors, views, writer, tableFiles);
         threads.writer.submit(() ->
                 writer.deletePreservedRows(PreservedRows.getRangeThrough(database.rocks.getLatestSequenceNumber())));
+        long highestTableNumber = database.tableNumbers.getHighestNumber();
+        threads.writer.submit(() -> writer.retryWhileDiskIsFull(() -> database.marks.loadMarks(highestTableNumber)));
         checkpoints = new Checkpoints(snapshotContext);
         compactions = new ManualCompactions(database, errors, monitor);
         startReclamation(reclaimIntervalMs);
@@ -185,6 +189,24 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
                 overlay.addIngestion(tableFiles.getPath(tableId), failureRecord, database::readTableRange);
         // RocksDB syncs the file and the manifest before an ingestion returns.
         submitAfterWrites(() -> threads.runOnLogicThread(() -> onEnd.accept(ingestion.hasSucceeded())));
+    }
+
+    /** Only an ingestion waits until the mark is durable. Any other later write that survives a crash shows its version. */
+    @Override
+    public void markVersion(KeyRange range, int version) {
+        submitAfterWrites(() -> {
+            database.marks.updateMarks(range, marks -> marks.addMark(version, database.tableNumbers.getHighestNumber()));
+            threads.checkpointer.submit(() -> writer.retryWhileDiskIsFull(database.marks::saveChanges));
+        });
+    }
+
+    @Override
+    public void unmarkVersions(KeyRange range, int lastKeptVersion, int currentVersion) {
+        submitAfterWrites(() -> {
+            if (database.marks.updateMarks(range, marks -> marks.limitMarks(lastKeptVersion, 0).addMark(currentVersion, 0))) {
+                writer.retryWhileDiskIsFull(database.marks::saveChanges);
+            }
+        });
     }
 
     @Override

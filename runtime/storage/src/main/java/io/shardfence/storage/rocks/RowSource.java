@@ -1,5 +1,6 @@
 package io.shardfence.storage.rocks;
 
+import org.rocksdb.AbstractTableFilter;
 import io.shardfence.protocol.env.KeyRange;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
@@ -9,6 +10,11 @@ import org.rocksdb.RocksDBException;
 interface RowSource {
     /** Returns the key that {@code visitor} refused, or null if it took all. It closes {@code options}. */
     byte @Nullable [] visitRows(KeyRange range, ReadOptions options, RowCursor.Visitor visitor) throws RocksDBException;
+
+    /** Returns a filter that skips the table files without rows of {@code minVersion} or later, or null if none is known. */
+    default @Nullable AbstractTableFilter createFilter(int minVersion) throws RocksDBException {
+        return null;
+    }
 
     /** Runs after the last read, and does not block. */
     void close();

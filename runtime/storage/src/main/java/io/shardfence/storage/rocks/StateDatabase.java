@@ -80,6 +80,8 @@ final class StateDatabase {
     final Level0Compactions level0Compactions;
     final CompactionPriority compactionPriority;
     final IngestionLink ingestionLink;
+    final TableNumbers tableNumbers;
+    final MarkFiles marks;
     final RocksDB rocks;
 
     StateDatabase(
@@ -96,6 +98,8 @@ final class StateDatabase {
         this.instance = instance;
         level0Compactions = instance.registerResource(new Level0Compactions());
         compactionPriority = instance.registerResource(new CompactionPriority(level0Compactions));
+        tableNumbers = instance.registerResource(new TableNumbers());
+        marks = new MarkFiles(directory.resolve("marks"));
         rateLimiter = instance.registerResource(new RateLimiter(INITIAL_BYTES_PER_SECOND, RATE_REFILL_PERIOD_US));
         try {
             fileManager = instance.registerResource(new SstFileManager(
@@ -133,7 +137,7 @@ final class StateDatabase {
                 .setSstFileManager(fileManager)
                 // Otherwise one failed flush or compaction makes the database read-only. The listener judges errors.
                 .setParanoidChecks(false)
-                .setListeners(List.of(instance.registerResource(listener), level0Compactions, compactionPriority));
+                .setListeners(List.of(instance.registerResource(listener), level0Compactions, compactionPriority, tableNumbers));
         ingestionLink = IngestionLink.forDirectory(directory);
         restoreIngestedTable();
         rocks = instance.openDatabase();
@@ -268,6 +272,7 @@ final class StateDatabase {
             if (!names.contains(name)) {
                 throw StorageException.forCorruption(directory.resolve(name) + " is missing");
             }
+            tableNumbers.recordName(name);
         }
     }
 

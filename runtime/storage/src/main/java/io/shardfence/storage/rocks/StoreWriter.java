@@ -84,6 +84,8 @@ final class StoreWriter {
     void stageWrites(List<Write> writes) throws RocksDBException, IOException {
         for (Write write : writes) {
             if (write instanceof Ingestion ingestion) {
+                // After a crash, the log's replay would otherwise set marks that cover the file.
+                retryWhileDiskIsFull(database.marks::saveChanges);
                 Optional<KeyRange> range = ingestion.loadRange();
                 ingestion.complete(range.isPresent() && ingestTable(ingestion.getPath(), range.orElseThrow()));
                 if (!ingestion.hasSucceeded()) {
@@ -350,7 +352,7 @@ final class StoreWriter {
     }
 
     /** Meanwhile the overlay fills, and the store reports a write stall. */
-    private void retryWhileDiskIsFull(StoreThreads.Task task) throws RocksDBException, IOException {
+    void retryWhileDiskIsFull(StoreThreads.Task task) throws RocksDBException, IOException {
         while (true) {
             try {
                 task.run();
