@@ -45,7 +45,7 @@ class Scenario:
             budget = self.options.latency_budget
             cluster.run_command("balancer", "set", "--repair-timeout", f"{REPAIR_TIMEOUT_S}s", "--latency-budget", budget)
             meter = Meter(cluster)
-            self.measure_command(meter, "import", "import", self.rows_path, min_compaction_wait_s=4)
+            self.measure_command(meter, "import", "import", self.rows_path, "--overwrite", min_compaction_wait_s=4)
             self.rows_path.unlink()
             self.apply_change(meter, "AGE")
             with meter.run_probe():

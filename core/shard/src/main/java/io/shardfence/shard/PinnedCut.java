@@ -131,8 +131,7 @@ final class PinnedCut {
     }
 
     /** No page is passed on before its confirmation, so another replica may continue from any progress of an upload. */
-    private void readConfirmedPage(
-            CutPageRequest request, Consumer<CutPage> onPage, Runnable onMismatch) {
+    private void readConfirmedPage(CutPageRequest request, Consumer<CutPage> onPage, Runnable onMismatch) {
         CutConfirmer.Confirmation confirmation = confirmer.beginConfirmation(request);
         rows.readPage(
                 request,

@@ -1,10 +1,10 @@
 package io.shardfence.protocol.env;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A key range of a store at one instant. Every range passed to it must lie within that range, and is read in the order

@@ -157,7 +157,11 @@ public final class DirectiveActions {
 
     private @Nullable Copy beginCopy(CopyDirective listed) {
         Copy copy = new Copy(
-                state.shard, StoredCopy.newBuilder().setDirective(listed).setFirstRowVersion(state.getRowFormat().getVersion()).build());
+                state.shard,
+                StoredCopy.newBuilder()
+                        .setDirective(listed)
+                        .setFirstRowVersion(state.getRowFormat().getVersion())
+                        .build());
         if (copy.ranges.isEmpty() || !copy.ranges.stream().allMatch(range -> matchesOwnership(copy, range))) {
             LOG.error("shard={} copy={} has ranges that contradict the shard's ownership", state.shard, copy.getId());
             return null;

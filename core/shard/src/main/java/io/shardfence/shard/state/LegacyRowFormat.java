@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.wire.RowVersioning;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 

@@ -1,20 +1,17 @@
 package io.shardfence.shard.state;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Consumer;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.env.BackupWorkers.CutPage;
-import io.shardfence.protocol.env.StorePage;
 import io.shardfence.protocol.env.StoreSnapshot;
 import io.shardfence.protocol.wire.ChunkRange;
 import io.shardfence.protocol.wire.CutPageRequest;
-import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.ScrubDigest;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A shard's rows and delete records as of its creation. Callbacks never run after {@link #close}. */
 public final class PinnedRows implements AutoCloseable {
@@ -60,7 +57,9 @@ public final class PinnedRows implements AutoCloseable {
 
     /** Returns the {@code max_chunk_count} that bounds a page's duration on a replica that can skip no file. */
     public int getPageChunkCount() {
-        long chunkCount = chunks.stream().mapToLong(range -> range.getEnd() - range.getStart()).sum();
+        long chunkCount = chunks.stream()
+                .mapToLong(range -> range.getEnd() - range.getStart())
+                .sum();
         return (int) Math.max(1, chunkCount * Math.min(1, MAX_SCANNED_PAGE_BYTES / (double) Math.max(1, byteCount)));
     }
 
@@ -89,7 +88,8 @@ public final class PinnedRows implements AutoCloseable {
                 request,
                 scan,
                 next -> onPage.accept(
-                        new CutPage(scan::getRows, scan.getScannedByteCount(), next), createDigest(scan.getHash(), next)));
+                        new CutPage(scan::getRows, scan.getScannedByteCount(), next),
+                        createDigest(scan.getHash(), next)));
     }
 
     private void readDeletedKeys(CutPageRequest request, BiConsumer<CutPage, ScrubDigest> onPage) {
@@ -103,9 +103,14 @@ public final class PinnedRows implements AutoCloseable {
                 page -> {
                     byte[] nextKey = page.nextKey();
                     RowCursor next = nextKey == null ? null : StoreKeys.decodeCursor(nextKey);
-                    long keyBytes = page.keys().stream().mapToLong(key -> key.length).sum();
+                    long keyBytes =
+                            page.keys().stream().mapToLong(key -> key.length).sum();
                     onPage.accept(
-                            new CutPage(() -> RowPage.decode(page, format::decodeUncheckedRow).rows(), keyBytes, next),
+                            new CutPage(
+                                    () -> RowPage.decode(page, format::decodeUncheckedRow)
+                                            .rows(),
+                                    keyBytes,
+                                    next),
                             createDigest(RowDigester.hashKeys(page), next));
                 });
     }

@@ -1,7 +1,5 @@
 package io.shardfence.shard.state;
 
-import org.jspecify.annotations.Nullable;
-import io.shardfence.protocol.wire.CutPageRequest;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.KeyValueStore;
@@ -9,13 +7,14 @@ import io.shardfence.protocol.env.RowCheck;
 import io.shardfence.protocol.env.StorePage;
 import io.shardfence.protocol.env.StoreSnapshot;
 import io.shardfence.protocol.env.TableExport;
+import io.shardfence.protocol.wire.CutPageRequest;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.RowCursor;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** The rows of some ascending extents at one instant. Callbacks never run after {@link #close}. */
 public final class RowSnapshot implements AutoCloseable {
@@ -49,8 +48,7 @@ public final class RowSnapshot implements AutoCloseable {
 
     /** Reads from {@code from} until either limit is reached, with {@link #checkRows}. The callback never runs within the call. */
     public void readPage(RowCursor from, int maxRowCount, int maxBytes, Consumer<RowPage> onPage) {
-        snapshot.readPage(
-                listRanges(from), maxRowCount, maxBytes, checkRows(onPage));
+        snapshot.readPage(listRanges(from), maxRowCount, maxBytes, checkRows(onPage));
     }
 
     /** As {@link #readPage}, with the store's keys and values, and without a check. */

@@ -27,7 +27,8 @@ class ChangedRowsTest {
         setRowVersion(donor, 1);
         donor.writeRow(ScriptedShard.createWrite(++sequence, "unchanged", "x".repeat(100_000)));
         setRowVersion(donor, 2);
-        List<String> keys = IntStream.range(0, 40).mapToObj(index -> "key" + index).toList();
+        List<String> keys =
+                IntStream.range(0, 40).mapToObj(index -> "key" + index).toList();
         keys.forEach(this::writeRow);
         donor.restoreFromCheckpoint();
 

@@ -34,8 +34,7 @@ class PinnedRowsTest {
                 CutPageRequest request =
                         CutPageRequest.newBuilder().setMaxBytes(1_000).build();
                 pinned.readPage(
-request,
-                        (page, digest) -> readRows.addAll(page.rows().get()));
+                        request, (page, digest) -> readRows.addAll(page.rows().get()));
             } else {
                 snapshot.readDecodedPage(start, 1_000, page -> readRows.addAll(page.rows()));
             }

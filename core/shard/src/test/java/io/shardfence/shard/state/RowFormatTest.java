@@ -9,7 +9,6 @@ import io.shardfence.protocol.RowChecksums;
 import io.shardfence.protocol.wire.ChecksumMarkers;
 import io.shardfence.protocol.wire.RowVersioning;
 import java.nio.ByteBuffer;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Random;

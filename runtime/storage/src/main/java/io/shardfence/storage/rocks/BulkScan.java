@@ -36,8 +36,7 @@ final class BulkScan implements RowCursor.Visitor {
         if (unpacedRowByteCount >= StateDatabase.READAHEAD_BYTES) {
             paceReads();
         }
-        return visitor.visitRow(
-                key, 0, valueLength <= BUFFER_BYTES ? valueBuffer : ByteBuffer.wrap(cursor.getValue()));
+        return visitor.visitRow(key, 0, valueLength <= BUFFER_BYTES ? valueBuffer : ByteBuffer.wrap(cursor.getValue()));
     }
 
     void paceReads() {

@@ -1,9 +1,9 @@
 package io.shardfence.storage.rocks;
 
-import org.rocksdb.AbstractTableFilter;
 import io.shardfence.protocol.env.KeyRange;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.AbstractTableFilter;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
 

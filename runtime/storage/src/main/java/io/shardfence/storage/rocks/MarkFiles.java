@@ -1,12 +1,11 @@
 package io.shardfence.storage.rocks;
 
-import java.io.UncheckedIOException;
-import java.util.Set;
 import io.shardfence.config.DurableFiles;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.VersionMarks;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +13,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;

@@ -1,7 +1,6 @@
 package io.shardfence.storage.rocks;
 
 import io.shardfence.protocol.env.BulkVisitor;
-import org.rocksdb.AbstractTableFilter;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.RowCheck;
 import io.shardfence.protocol.env.StorePage;
@@ -19,6 +18,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.AbstractTableFilter;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
 import org.slf4j.LoggerFactory;
@@ -81,14 +81,16 @@ final class RocksSnapshot implements StoreSnapshot {
             List<KeyRange> ranges, int minVersion, BulkVisitor visitor, Consumer<byte @Nullable []> onEnd) {
         List<KeyRange> checkedRanges = checkRanges(ranges);
         referenceCount.incrementAndGet();
-        context.threads().bulkReaders.submit(() -> runCall(() -> {
-            byte[] nextKey = runBulkScan(checkedRanges, minVersion, visitor);
-            context.threads().runOnLogicThread(() -> {
-                if (!closed) {
-                    onEnd.accept(nextKey);
-                }
-            });
-        }));
+        context.threads()
+                .bulkReaders
+                .submit(() -> runCall(() -> {
+                    byte[] nextKey = runBulkScan(checkedRanges, minVersion, visitor);
+                    context.threads().runOnLogicThread(() -> {
+                        if (!closed) {
+                            onEnd.accept(nextKey);
+                        }
+                    });
+                }));
     }
 
     /** RocksDB's own readahead grows with each file's scan. A fixed one would waste most of what it reads from small levels. */

@@ -1,7 +1,5 @@
 package io.shardfence.storage.rocks;
 
-import java.util.function.UnaryOperator;
-import io.shardfence.protocol.env.VersionMarks;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.env.DamagedKeysException;
 import io.shardfence.protocol.env.DiskUsage;
@@ -195,7 +193,8 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     @Override
     public void markVersion(KeyRange range, int version) {
         submitAfterWrites(() -> {
-            database.marks.updateMarks(range, marks -> marks.addMark(version, database.tableNumbers.getHighestNumber()));
+            database.marks.updateMarks(
+                    range, marks -> marks.addMark(version, database.tableNumbers.getHighestNumber()));
             threads.checkpointer.submit(() -> writer.retryWhileDiskIsFull(database.marks::saveChanges));
         });
     }
@@ -203,7 +202,8 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     @Override
     public void unmarkVersions(KeyRange range, int lastKeptVersion, int currentVersion) {
         submitAfterWrites(() -> {
-            if (database.marks.updateMarks(range, marks -> marks.limitMarks(lastKeptVersion, 0).addMark(currentVersion, 0))) {
+            if (database.marks.updateMarks(
+                    range, marks -> marks.limitMarks(lastKeptVersion, 0).addMark(currentVersion, 0))) {
                 writer.retryWhileDiskIsFull(database.marks::saveChanges);
             }
         });

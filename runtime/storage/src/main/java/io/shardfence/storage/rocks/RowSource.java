@@ -1,8 +1,8 @@
 package io.shardfence.storage.rocks;
 
-import org.rocksdb.AbstractTableFilter;
 import io.shardfence.protocol.env.KeyRange;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.AbstractTableFilter;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
 

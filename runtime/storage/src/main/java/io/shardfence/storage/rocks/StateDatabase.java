@@ -137,7 +137,8 @@ final class StateDatabase {
                 .setSstFileManager(fileManager)
                 // Otherwise one failed flush or compaction makes the database read-only. The listener judges errors.
                 .setParanoidChecks(false)
-                .setListeners(List.of(instance.registerResource(listener), level0Compactions, compactionPriority, tableNumbers));
+                .setListeners(List.of(
+                        instance.registerResource(listener), level0Compactions, compactionPriority, tableNumbers));
         ingestionLink = IngestionLink.forDirectory(directory);
         restoreIngestedTable();
         rocks = instance.openDatabase();
