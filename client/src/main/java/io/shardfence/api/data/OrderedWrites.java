@@ -1,5 +1,7 @@
 package io.shardfence.api.data;
 
+import io.shardfence.routing.KeyQueues;
+import java.util.List;
 import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
 import io.shardfence.protocol.env.Scheduler;
@@ -17,7 +19,8 @@ final class OrderedWrites {
 
     private final Scheduler scheduler;
     private final Sender sender;
-    private final Map<ByteString, KeyQueue> queues = new HashMap<>();
+    private final ArrayDeque<Write> released = new ArrayDeque<>();
+    private final KeyQueues<Write> queues = new KeyQueues<>(released::add);
     private long waitingBytes;
 
     /** Keeps unconditional SETs in order by itself, and never calls back within the call. */
@@ -31,25 +34,25 @@ final class OrderedWrites {
                 Consumer<DataResult> callback);
     }
 
-    private record Write(
+    private record Request(
             OperationKind kind,
+            ByteString key,
             ByteString value,
             long deadlineMs,
             BooleanSupplier isCancelled,
             Consumer<DataResult> callback) {
-        boolean isSet() {
-            return kind == OperationKind.OPERATION_KIND_SET;
-        }
-
         int getByteCount() {
             return WRITE_OVERHEAD_BYTES + value.size();
         }
     }
 
-    private static final class KeyQueue {
-        final ArrayDeque<Write> waiting = new ArrayDeque<>(1);
-        int runningCount;
-        boolean runningSets;
+    private static final class Write extends KeyQueues.Member {
+        final Request request;
+
+        Write(List<ByteString> keys, Request request) {
+            super(request.kind(), keys);
+            this.request = request;
+        }
     }
 
     OrderedWrites(Scheduler scheduler, Sender sender) {
@@ -57,48 +60,45 @@ final class OrderedWrites {
         this.sender = sender;
     }
 
-    /** {@code timeoutMs} includes the wait for earlier writes, whose deadlines must not be later. */
+    /** The first of {@code keys} is that of the operation. {@code timeoutMs} includes the wait for earlier writes, whose deadlines must not be later. */
     void addWrite(
             OperationKind kind,
-            ByteString key,
+            List<ByteString> keys,
             ByteString value,
             long timeoutMs,
             BooleanSupplier isCancelled,
             Consumer<DataResult> callback) {
-        if (waitingBytes > MAX_WAITING_BYTES && queues.containsKey(key)) {
+        if (waitingBytes > MAX_WAITING_BYTES && keys.stream().anyMatch(queues::hasKey)) {
             String reason = "over " + MAX_WAITING_BYTES + " bytes of writes wait for earlier writes of their keys";
             callback.accept(new DataResult(DataResult.Status.OVERLOADED, ByteString.EMPTY, reason));
             return;
         }
-        Write write = new Write(kind, value, scheduler.getNowMs() + timeoutMs, isCancelled, callback);
-        KeyQueue queue = queues.computeIfAbsent(key, unused -> new KeyQueue());
-        queue.waiting.add(write);
-        waitingBytes += write.getByteCount();
-        startWrites(key, queue);
+        Request request = new Request(kind, keys.get(0), value, scheduler.getNowMs() + timeoutMs, isCancelled, callback);
+        waitingBytes += request.getByteCount();
+        queues.addOperation(new Write(keys, request));
+        startReleasedWrites();
     }
 
-    private void startWrites(ByteString key, KeyQueue queue) {
-        while (!queue.waiting.isEmpty()
-                && (queue.runningCount == 0
-                        || (queue.runningSets && queue.waiting.element().isSet()))) {
-            Write write = queue.waiting.remove();
-            waitingBytes -= write.getByteCount();
-            long timeoutMs = write.deadlineMs() - scheduler.getNowMs();
+    private void startReleasedWrites() {
+        while (!released.isEmpty()) {
+            Write write = released.remove();
+            Request request = write.request;
+            waitingBytes -= request.getByteCount();
+            long timeoutMs = request.deadlineMs() - scheduler.getNowMs();
             if (timeoutMs <= 0) {
                 String reason = "an earlier write of the key was pending until the timeout";
-                write.callback().accept(new DataResult(DataResult.Status.UNAVAILABLE, ByteString.EMPTY, reason));
-                continue;
+                finishWrite(write, new DataResult(DataResult.Status.UNAVAILABLE, ByteString.EMPTY, reason));
+            } else {
+                sender.execute(request.kind(), request.key(), request.value(), timeoutMs, request.isCancelled(), result -> {
+                    finishWrite(write, result);
+                    startReleasedWrites();
+                });
             }
-            queue.runningCount++;
-            queue.runningSets = write.isSet();
-            sender.execute(write.kind(), key, write.value(), timeoutMs, write.isCancelled(), result -> {
-                queue.runningCount--;
-                write.callback().accept(result);
-                startWrites(key, queue);
-            });
         }
-        if (queue.runningCount == 0) {
-            queues.remove(key);
-        }
+    }
+
+    private void finishWrite(Write write, DataResult result) {
+        queues.finishOperation(write);
+        write.request.callback().accept(result);
     }
 }

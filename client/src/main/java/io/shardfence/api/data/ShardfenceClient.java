@@ -1,5 +1,14 @@
 package io.shardfence.api.data;
 
+import io.shardfence.protocol.wire.Step;
+import io.shardfence.protocol.Steps;
+import io.shardfence.protocol.Transactions;
+import io.shardfence.protocol.wire.KeyWatch;
+import io.shardfence.routing.TagRange;
+import io.shardfence.routing.TagTransaction;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.stream.Stream;
 import static io.shardfence.api.admin.Timeouts.clampTimeout;
 
 import com.google.protobuf.ByteString;
@@ -27,8 +36,6 @@ import io.shardfence.protocol.wire.TakeCut;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.routing.ClusterClient;
 import io.shardfence.routing.ClusterCut;
-import io.shardfence.routing.KeyTransaction;
-import io.shardfence.routing.KeyTransaction.Step;
 import io.shardfence.routing.ObservedEntries;
 import io.shardfence.routing.QueryResult;
 import io.shardfence.routing.SnapshotSink;
@@ -136,7 +143,7 @@ public final class ShardfenceClient implements AutoCloseable {
     public CompletableFuture<Void> set(byte[] key, byte[] value) {
         return writeInOrder(
                 OperationKind.OPERATION_KIND_SET,
-                ByteString.copyFrom(key),
+                List.of(ByteString.copyFrom(key)),
                 ByteString.copyFrom(value),
                 pending -> pending.thenAccept(ShardfenceClient::requireDefinite));
     }
@@ -156,7 +163,7 @@ public final class ShardfenceClient implements AutoCloseable {
         return writeForMatch(OperationKind.OPERATION_KIND_DELETE, key, ByteString.EMPTY);
     }
 
-    /** As {@link #set}, and completes with the value that it replaced. After a failover that value can be lost, which is UNKNOWN. */
+    /** As {@link #set}, and completes with the value that it replaced. */
     public CompletableFuture<Optional<byte[]>> getAndSet(byte[] key, byte[] value) {
         return writeForValue(OperationKind.OPERATION_KIND_SET, key, value);
     }
@@ -171,27 +178,84 @@ public final class ShardfenceClient implements AutoCloseable {
         return writeForValue(OperationKind.OPERATION_KIND_SET_IF_PRESENT, key, value);
     }
 
-    /** Begins a compare-and-set. Read the row after this future has completed, and then write it with the watch. */
-    public CompletableFuture<Watch> watch(byte[] key) {
-        ByteString watchedKey = ByteString.copyFrom(key);
-        return execute(OperationKind.OPERATION_KIND_WATCH, watchedKey, ByteString.EMPTY)
+    /** Completes with the value that it deleted. */
+    public CompletableFuture<Optional<byte[]>> getAndDelete(byte[] key) {
+        return writeForValue(OperationKind.OPERATION_KIND_DELETE, key, new byte[0]);
+    }
+
+    /** Completes with whether the row had {@code expectedValue}, and so was written. */
+    public CompletableFuture<Boolean> setIfEqual(byte[] key, byte[] expectedValue, byte[] value) {
+        return write(new WriteBatch().setIfEqual(key, expectedValue, value));
+    }
+
+    /** Completes with whether the row had {@code expectedValue}, and so was deleted. */
+    public CompletableFuture<Boolean> deleteIfEqual(byte[] key, byte[] expectedValue) {
+        return write(new WriteBatch().deleteIfEqual(key, expectedValue));
+    }
+
+    /** Adds to the row's decimal value, or to 0, and completes with the sum. Another value, or an overflow, is INVALID. */
+    public CompletableFuture<Long> increment(byte[] key, long increment) {
+        return runStep(Steps.createIncrement(ByteString.copyFrom(key), increment), result -> {
+            requireDefinite(result);
+            return Long.parseLong(result.value().toStringUtf8());
+        });
+    }
+
+    /** Completes with whether all conditions of {@code batch} held, so that it was applied. Keys with different tags are INVALID. */
+    public CompletableFuture<Boolean> write(WriteBatch batch) {
+        return writeBatch(batch, List.of());
+    }
+
+    /** Reads keys of one {@code {tag}} at one instant. Other keys, or more than 4 MiB of values, are INVALID. */
+    public CompletableFuture<List<Optional<byte[]>>> getAll(List<byte[]> keys) {
+        if (keys.isEmpty()) {
+            return CompletableFuture.completedFuture(List.of());
+        }
+        TagTransaction read = new TagTransaction(keys.stream()
+                .map(key -> Steps.createStep(OperationKind.OPERATION_KIND_GET, ByteString.copyFrom(key)))
+                .toList());
+        return execute(read.getKind(), read.getFirstKey(), read.encodeValue())
+                .thenApply(result -> read.getStepResults(result).stream().map(ShardfenceClient::decodeValue).toList());
+    }
+
+    /** Completes with all rows that {@code query} selects. Their values are empty unless it asks for them. */
+    public CompletableFuture<List<Row>> readRange(RangeQuery query) {
+        CompletableFuture<List<Row>> result = new CompletableFuture<>();
+        readRangePages(query.createPager(), new ArrayList<>(), result);
+        return result;
+    }
+
+    /** Completes with an estimate of the number of rows in the cluster. */
+    public CompletableFuture<Long> estimateRowCount() {
+        return submitQuery(callback -> client.estimateRowCount(timeoutMs, callback)).thenApply(ShardQueryReply::getRowCount);
+    }
+
+    /** Begins a compare-and-set on keys of one {@code {tag}}. Read the rows after this future has completed, and then write with the watch. */
+    public CompletableFuture<Watch> watch(byte[] key, byte[]... otherKeys) {
+        List<ByteString> keys = Stream.concat(Stream.of(key), Arrays.stream(otherKeys)).map(ByteString::copyFrom).toList();
+        return execute(OperationKind.OPERATION_KIND_WATCH, keys.get(0), ByteString.EMPTY)
                 .thenApply(result -> {
                     requireDefinite(result);
-                    return new Watch(watchedKey, result.value());
+                    return new Watch(keys.stream().map(watchedKey -> TagTransaction.createWatch(watchedKey, result)).toList());
                 });
     }
 
+    /** As {@link #write}, with the further condition of {@link #setIfUnchanged} for every watched key. */
+    public CompletableFuture<Boolean> writeIfUnchanged(Watch watch, WriteBatch batch) {
+        return writeBatch(batch, watch.keys);
+    }
+
     /**
-     * Writes the row unless it may have been written since {@code watch}, and completes with whether it did. A failover or a move
+     * Writes the first watched key unless one may have been written since {@code watch}, and completes with whether it did. A failover or a move
      * also gives false. At most one write succeeds with each watch.
      */
     public CompletableFuture<Boolean> setIfUnchanged(Watch watch, byte[] value) {
-        return writeIfUnchanged(watch, new Step(OperationKind.OPERATION_KIND_SET, ByteString.copyFrom(value)));
+        return writeIfUnchanged(watch, new WriteBatch().set(watch.getFirstKey().toByteArray(), value));
     }
 
     /** As {@link #setIfUnchanged}. It completes with true also if there was no row to delete. */
     public CompletableFuture<Boolean> deleteIfUnchanged(Watch watch) {
-        return writeIfUnchanged(watch, new Step(OperationKind.OPERATION_KIND_DELETE, ByteString.EMPTY));
+        return writeIfUnchanged(watch, new WriteBatch().delete(watch.getFirstKey().toByteArray()));
     }
 
     /** Reads a page of keys. A scan from {@link KeyPage#FIRST} returns each key that exists throughout exactly once. */
@@ -362,36 +426,52 @@ public final class ShardfenceClient implements AutoCloseable {
 
     private CompletableFuture<Boolean> writeForMatch(OperationKind kind, byte[] key, ByteString value) {
         return writeInOrder(
-                kind, ByteString.copyFrom(key), value, pending -> pending.thenApply(ShardfenceClient::requireDefinite));
+                kind, List.of(ByteString.copyFrom(key)), value, pending -> pending.thenApply(ShardfenceClient::requireDefinite));
     }
 
     private CompletableFuture<Optional<byte[]>> writeForValue(OperationKind kind, byte[] key, byte[] value) {
-        Step step = new Step(kind, ByteString.copyFrom(value), true);
-        return runTransaction(ByteString.copyFrom(key), step, null, ShardfenceClient::decodeValue);
+        Step.Builder step = Steps.beginStep(kind, ByteString.copyFrom(key), ByteString.copyFrom(value));
+        return runStep(step.setReturnsValue(true).build(), ShardfenceClient::decodeValue);
     }
 
-    private CompletableFuture<Boolean> writeIfUnchanged(Watch watch, Step step) {
-        return runTransaction(watch.key, step, watch.time, result -> {
-            if (result.equals(KeyTransaction.WATCH_FAILED)) {
+    private <T> CompletableFuture<T> runStep(Step step, Function<DataResult, T> decoder) {
+        TagTransaction transaction = new TagTransaction(List.of(step));
+        return runTransaction(transaction, result -> decoder.apply(transaction.getStepResults(result).get(0)));
+    }
+
+    private CompletableFuture<Boolean> writeBatch(WriteBatch batch, List<KeyWatch> watches) {
+        TagTransaction transaction = new TagTransaction(batch.listSteps(), watches);
+        if (transaction.steps().isEmpty() && watches.isEmpty()) {
+            return CompletableFuture.completedFuture(true);
+        }
+        return runTransaction(transaction, result -> {
+            if (result.equals(TagTransaction.WATCH_FAILED)) {
                 return false;
             }
             requireDefinite(result);
-            return true;
+            return transaction.getStepResults(result).stream().allMatch(ShardfenceClient::requireDefinite);
         });
     }
 
-    private <T> CompletableFuture<T> runTransaction(
-            ByteString key, Step step, @Nullable ByteString watchTime, Function<DataResult, T> decoder) {
-        if (step.value().size() > Limits.MAX_VALUE_BYTES) {
-            return CompletableFuture.failedFuture(new ShardfenceException(
-                    Status.INVALID,
-                    "value of " + step.value().size() + " bytes exceeds the limit of " + Limits.MAX_VALUE_BYTES));
-        }
+    private <T> CompletableFuture<T> runTransaction(TagTransaction transaction, Function<DataResult, T> decoder) {
         return writeInOrder(
-                OperationKind.OPERATION_KIND_TRANSACTION,
-                key,
-                new KeyTransaction(key, List.of(step), watchTime).encodeValue(),
-                pending -> pending.thenApply(decoder));
+                transaction.getKind(), transaction.listKeys(), transaction.encodeValue(), pending -> pending.thenApply(decoder));
+    }
+
+    private void readRangePages(TagRange.Pager pager, List<Row> rows, CompletableFuture<List<Row>> result) {
+        if (pager.isFinished() || result.isDone()) {
+            result.complete(rows);
+            return;
+        }
+        var unused = submitQuery(callback -> client.scanKeys(pager.createRequest(Integer.MAX_VALUE), timeoutMs, callback))
+                .thenAccept(page -> {
+                    rows.addAll(pager.acceptPage(page));
+                    readRangePages(pager, rows, result);
+                })
+                .exceptionally(failure -> {
+                    result.completeExceptionally(failure);
+                    return null;
+                });
     }
 
     private static Optional<byte[]> decodeValue(DataResult result) {
@@ -400,14 +480,14 @@ public final class ShardfenceClient implements AutoCloseable {
 
     private <T> CompletableFuture<T> writeInOrder(
             OperationKind kind,
-            ByteString key,
+            List<ByteString> keys,
             ByteString value,
             Function<CompletableFuture<DataResult>, CompletableFuture<T>> decoder) {
         return submitOperation(
                 kind,
-                key.size() + value.size(),
+                keys.get(0).size() + value.size(),
                 decoder,
-                (isCancelled, callback) -> writes.addWrite(kind, key, value, timeoutMs, isCancelled, callback));
+                (isCancelled, callback) -> writes.addWrite(kind, keys, value, timeoutMs, isCancelled, callback));
     }
 
     /** {@code starter} gets a condition that holds once the returned future is done, whoever has completed it. */
@@ -418,7 +498,7 @@ public final class ShardfenceClient implements AutoCloseable {
             BiConsumer<BooleanSupplier, Consumer<DataResult>> starter) {
         CompletableFuture<DataResult> result = new CompletableFuture<>();
         CompletableFuture<T> decoded = decoder.apply(result);
-        boolean isRead = kind == OperationKind.OPERATION_KIND_GET || kind == OperationKind.OPERATION_KIND_EXISTS;
+        boolean isRead = Transactions.isRead(kind);
         var unused = tracker.<DataResult>submitRequest(
                         runtime,
                         byteCount,

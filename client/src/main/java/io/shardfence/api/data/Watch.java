@@ -1,14 +1,17 @@
 package io.shardfence.api.data;
 
 import com.google.protobuf.ByteString;
-
-/** A key as of one moment, from {@link ShardfenceClient#watch}. It holds no resource, so it needs no release. */
+import io.shardfence.protocol.wire.KeyWatch;
+import java.util.List;
+/** Some keys of one {@code {tag}} as of one moment, from {@link ShardfenceClient#watch}. It holds no resource, so it needs no release. */
 public final class Watch {
-    final ByteString key;
-    final ByteString time;
+    final List<KeyWatch> keys;
 
-    Watch(ByteString key, ByteString time) {
-        this.key = key;
-        this.time = time;
+    Watch(List<KeyWatch> keys) {
+        this.keys = keys;
+    }
+
+    ByteString getFirstKey() {
+        return keys.get(0).getKey();
     }
 }

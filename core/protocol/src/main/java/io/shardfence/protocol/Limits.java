@@ -4,8 +4,12 @@ package io.shardfence.protocol;
 public final class Limits {
     public static final int MAX_KEY_BYTES = 1 << 10;
     public static final int MAX_VALUE_BYTES = 1 << 20;
-    /** A router reduces the steps of a transaction to at most two writes. */
-    public static final int MAX_TRANSACTION_BYTES = 2 * (MAX_KEY_BYTES + MAX_VALUE_BYTES) + 128;
+    /** The steps of a transaction that is logged, and separately its watches. */
+    public static final int MAX_STEP_COUNT = 1_024;
+    /** The rows whose values every replica reads before it applies one transaction. */
+    public static final int MAX_READ_VALUE_COUNT = 64;
+    /** Of an encoded transaction: the 4 MiB of a RESP command, and the framing of its steps. */
+    public static final int MAX_TRANSACTION_BYTES = 6 << 20;
 
     public static final int ROW_MARKER_BYTES = 12;
     public static final int MAX_MESSAGE_BYTES = 64 << 20;

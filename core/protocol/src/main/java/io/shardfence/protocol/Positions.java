@@ -13,8 +13,15 @@ public final class Positions {
     /** Returns the XXH64 of the key, or of its first {@code {tag}} if that is not empty, as Redis Cluster does. */
     public static long hashKey(byte[] key) {
         int open = indexOf(key, '{', 0);
-        int close = open < 0 ? -1 : indexOf(key, '}', open + 1);
-        return close > open + 1 ? XXH64.hashBytes(key, open + 1, close - open - 1) : XXH64.hashBytes(key);
+        int tagLength = getTagLength(key, open);
+        return tagLength > 0 ? XXH64.hashBytes(key, open + 1, tagLength) : XXH64.hashBytes(key);
+    }
+
+    /** Returns the tag that decides the position of {@code key}, without its braces. It is empty if there is none. */
+    public static ByteString findTag(ByteString key) {
+        byte[] bytes = key.toByteArray();
+        int open = indexOf(bytes, '{', 0);
+        return key.substring(open + 1, open + 1 + getTagLength(bytes, open));
     }
 
     public static long hashKey(ByteString key) {
@@ -28,6 +35,10 @@ public final class Positions {
 
     public static String formatHex(long position) {
         return HexFormat.of().toHexDigits(position);
+    }
+
+    private static int getTagLength(byte[] key, int openIndex) {
+        return openIndex < 0 ? 0 : Math.max(0, indexOf(key, '}', openIndex + 1) - openIndex - 1);
     }
 
     private static int indexOf(byte[] bytes, char target, int start) {

@@ -1,59 +1,154 @@
 package io.shardfence.protocol;
 
-import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import io.shardfence.protocol.wire.Step;
+import io.shardfence.protocol.wire.KeyWatch;
 import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.OperationKind;
+import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.Transaction;
-
-/** The rules of {@code OPERATION_KIND_TRANSACTION} that routers and shards share. */
+import java.io.IOException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+/** The rules of a {@link Transaction} that routers and shards share. See journal/decisions/tag-transactions.md. */
 public final class Transactions {
+    /** One value of the largest size, and the framing of the most steps. */
+    private static final int MAX_WRITE_RESULT_BYTES = Limits.MAX_VALUE_BYTES + (64 << 10);
+
+    private static final int MAX_READ_RESULT_BYTES = 4 << 20;
+
     private Transactions() {}
 
-    public static boolean isTransaction(Operation operation) {
-        return operation.getKind() == OperationKind.OPERATION_KIND_TRANSACTION;
+    public static boolean isTransaction(OperationKind kind) {
+        return kind == OperationKind.OPERATION_KIND_TRANSACTION || kind == OperationKind.OPERATION_KIND_READ_TRANSACTION;
     }
 
     /** Returns the transaction of a valid {@code operation}, or an empty one if the operation has another kind. */
     public static Transaction decodeTransaction(Operation operation) {
-        return isTransaction(operation)
+        return isTransaction(operation.getKind())
                 ? Protos.parseAliased(Transaction.parser(), operation.getValue())
                 : Transaction.getDefaultInstance();
     }
 
     /** Returns the limit of {@code Operation.value}. */
     public static int getMaxValueBytes(OperationKind kind) {
-        return kind == OperationKind.OPERATION_KIND_TRANSACTION ? Limits.MAX_TRANSACTION_BYTES : Limits.MAX_VALUE_BYTES;
+        return isTransaction(kind) ? Limits.MAX_TRANSACTION_BYTES : Limits.MAX_VALUE_BYTES;
     }
 
-    /** Returns whether a replica can apply the transaction in {@code operation}. */
+    /** Returns the limit of {@code Result.value}. */
+    public static int getMaxResultBytes(OperationKind kind) {
+        return switch (kind) {
+            case OPERATION_KIND_TRANSACTION -> MAX_WRITE_RESULT_BYTES;
+            case OPERATION_KIND_READ_TRANSACTION -> MAX_READ_RESULT_BYTES;
+            default -> Limits.MAX_VALUE_BYTES;
+        };
+    }
+
+    /** Returns the code with which {@code operation} is refused if its result has {@code resultBytes}, or null if that fits. */
+    public static @Nullable ResultCode checkResultSize(Operation operation, long resultBytes) {
+        if (resultBytes > getMaxResultBytes(operation.getKind())) {
+            return ResultCode.RESULT_CODE_RESULT_TOO_LARGE;
+        }
+        return operation.getMaxValueBytes() > 0 && resultBytes > operation.getMaxValueBytes()
+                ? ResultCode.RESULT_CODE_NO_REPLY_SPACE
+                : null;
+    }
+
+    /** Returns whether a replica can run the transaction in {@code operation}. */
     public static boolean isValid(Operation operation) {
+        Transaction transaction = parseTransaction(operation.getValue());
+        return transaction != null
+                && UnknownFields.findField(transaction) == null
+                && findViolation(operation.getKind(), operation.getKey(), transaction) == null;
+    }
+
+    /** Returns null if {@code value} is malformed. */
+    public static @Nullable Transaction parseTransaction(ByteString value) {
         try {
-            Transaction transaction = Transaction.parseFrom(operation.getValue());
-            return UnknownFields.findField(transaction) == null
-                    && transaction.getStepsList().stream()
-                            .allMatch(step -> isRowWrite(step.getKind())
-                                    && step.getKey().equals(operation.getKey())
-                                    && step.getValue().size() <= Limits.MAX_VALUE_BYTES);
-        } catch (InvalidProtocolBufferException e) {
-            return false;
+            CodedInputStream input = value.newCodedInput();
+            input.enableAliasing(true);
+            return Transaction.parseFrom(input);
+        } catch (IOException e) {
+            return null;
         }
     }
 
-    /** Returns whether {@code kind} may change one row, so that it can be a step. */
-    public static boolean isRowWrite(OperationKind kind) {
-        return switch (kind) {
-            case OPERATION_KIND_SET,
-                    OPERATION_KIND_SET_IF_ABSENT,
-                    OPERATION_KIND_SET_IF_PRESENT,
-                    OPERATION_KIND_DELETE -> true;
-            default -> false;
-        };
+    /** Returns why an operation of {@code kind} and {@code key} cannot carry {@code transaction}, or null if it can. */
+    public static @Nullable String findViolation(OperationKind kind, ByteString key, Transaction transaction) {
+        long position = Positions.hashKey(key);
+        for (Step step : transaction.getStepsList()) {
+            String violation = findKeyViolation(step.getKey(), position);
+            int valueBytes = Math.max(step.getValue().size(), step.getExpectedValue().size());
+            if (violation != null) {
+                return violation;
+            } else if (valueBytes > Limits.MAX_VALUE_BYTES) {
+                return "value of " + valueBytes + " bytes exceeds the limit of " + Limits.MAX_VALUE_BYTES;
+            } else if (isRead(kind) ? step.getKind() != OperationKind.OPERATION_KIND_GET : !Steps.isValid(step)) {
+                return "a step of kind " + step.getKind() + " is not allowed in " + kind;
+            }
+        }
+        for (KeyWatch watch : transaction.getWatchesList()) {
+            String violation = isRead(kind) ? "a read has no watches" : findKeyViolation(watch.getKey(), position);
+            if (violation != null) {
+                return violation;
+            }
+        }
+        if (isRead(kind)) {
+            return null;
+        } else if (Math.max(transaction.getStepsCount(), transaction.getWatchesCount()) > Limits.MAX_STEP_COUNT) {
+            return "a transaction has at most " + Limits.MAX_STEP_COUNT + " key arguments";
+        }
+        return countReadValues(transaction) > Limits.MAX_READ_VALUE_COUNT
+                ? "a transaction reads, compares or increments the values of at most " + Limits.MAX_READ_VALUE_COUNT + " keys"
+                : null;
+    }
+
+    public static int countReadValues(Transaction transaction) {
+        return transaction.getStepsCount() == 0
+                ? 0
+                : (int) transaction.getStepsList().stream()
+                        .filter(Steps::needsValue)
+                        .map(Step::getKey)
+                        .distinct()
+                        .count();
+    }
+
+    /** Returns the distinct keys that a step may change. */
+    public static List<ByteString> listWrittenKeys(Transaction transaction) {
+        return transaction.getStepsList().stream()
+                .filter(Steps::isWrite)
+                .map(Step::getKey)
+                .distinct()
+                .toList();
+    }
+
+    /**
+     * Returns whether {@code transaction} has a watch, and writes only watched keys. It then needs no confirmation, because its
+     * caller still waited at the time of each watch.
+     */
+    public static boolean isFullyWatched(Transaction transaction) {
+        return transaction.getWatchesCount() > 0
+                && transaction.getWatchesList().stream()
+                        .map(KeyWatch::getKey)
+                        .collect(Collectors.toCollection(LinkedHashSet::new))
+                        .containsAll(listWrittenKeys(transaction));
     }
 
     /** Returns whether {@code kind} is answered without the log. */
     public static boolean isRead(OperationKind kind) {
         return kind == OperationKind.OPERATION_KIND_GET
                 || kind == OperationKind.OPERATION_KIND_EXISTS
-                || kind == OperationKind.OPERATION_KIND_WATCH;
+                || kind == OperationKind.OPERATION_KIND_WATCH
+                || kind == OperationKind.OPERATION_KIND_READ_TRANSACTION;
+    }
+
+    private static @Nullable String findKeyViolation(ByteString key, long position) {
+        if (key.size() > Limits.MAX_KEY_BYTES) {
+            return "key of " + key.size() + " bytes exceeds the limit of " + Limits.MAX_KEY_BYTES;
+        }
+        return Positions.hashKey(key) == position ? null : "the keys do not share a {tag}";
     }
 }

@@ -18,7 +18,7 @@ class UnknownFieldsTest {
     void transactionWithAnUnknownFieldInAStepIsInvalid() {
         Transaction.Builder transaction = Transaction.newBuilder();
         transaction.addStepsBuilder().setKind(OperationKind.OPERATION_KIND_SET);
-        Operation.Builder operation = Operation.newBuilder();
+        Operation.Builder operation = Operation.newBuilder().setKind(OperationKind.OPERATION_KIND_TRANSACTION);
         assertThat(Transactions.isValid(
                         operation.setValue(transaction.build().toByteString()).build()))
                 .isTrue();

@@ -136,6 +136,11 @@ public final class PrefixedStore implements KeyValueStore {
         }
 
         @Override
+        public void readReversePage(KeyRange range, int maxRowCount, int maxBytes, Consumer<StorePage> onPage) {
+            snapshot.readReversePage(addPrefix(range), maxRowCount, maxBytes, page -> onPage.accept(convertPage(page)));
+        }
+
+        @Override
         public void scanRows(
                 List<KeyRange> ranges, int minVersion, BulkVisitor visitor, Consumer<byte @Nullable []> onEnd) {
             snapshot.scanRows(

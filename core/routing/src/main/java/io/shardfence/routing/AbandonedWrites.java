@@ -1,5 +1,6 @@
 package io.shardfence.routing;
 
+import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.RecentWrites;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
@@ -55,12 +56,18 @@ final class AbandonedWrites {
         if (caller.id == 0) {
             caller.id = ++lastCallerId;
         }
-        long keyHash = Positions.hashWholeKey(write.key);
-        write.conflictSequence = startedWrites.getConflictTime(keyHash, caller.id, write.sequence);
+        List<ByteString> keys = write.listWrittenKeys();
+        for (ByteString key : keys) {
+            write.conflictSequence = Math.max(
+                    write.conflictSequence,
+                    startedWrites.getConflictTime(Positions.hashWholeKey(key), caller.id, write.sequence));
+        }
         if (write.isAbandoned() && write.hasLocalConflict()) {
             return;
         }
-        startedWrites.addWrite(keyHash, caller.id, write.sequence, write.sequence);
+        for (ByteString key : keys) {
+            startedWrites.addWrite(Positions.hashWholeKey(key), caller.id, write.sequence, write.sequence);
+        }
     }
 
     /** In a large cluster it asks the servers in turn, and the replies to other operations supply most times. */

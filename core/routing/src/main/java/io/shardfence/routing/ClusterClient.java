@@ -193,7 +193,7 @@ public final class ClusterClient implements Endpoint {
             int maxValueBytes,
             long timeoutMs,
             Consumer<DataResult> callback) {
-        int limitBytes = maxValueBytes < Limits.MAX_VALUE_BYTES ? maxValueBytes : 0;
+        int limitBytes = maxValueBytes < Transactions.getMaxResultBytes(kind) ? maxValueBytes : 0;
         return operations.execute(
                 Transactions.isRead(kind) ? defaultCaller : caller,
                 kind,
@@ -240,8 +240,16 @@ public final class ClusterClient implements Endpoint {
 
     /** Reads one page of keys from the owner of {@code from}. Only a page without {@code next} is the last. */
     public void scanKeys(RowCursor from, int maxKeyCount, long timeoutMs, Consumer<QueryResult> callback) {
-        ScanKeys.Builder scan = ScanKeys.newBuilder().setFrom(from).setMaxKeyCount(maxKeyCount);
+        scanKeys(ScanKeys.newBuilder().setFrom(from).setMaxKeyCount(maxKeyCount).build(), timeoutMs, callback);
+    }
+
+    public void scanKeys(ScanKeys scan, long timeoutMs, Consumer<QueryResult> callback) {
         queries.sendToLeader(ShardQuery.newBuilder().setScanKeys(scan), timeoutMs, callback);
+    }
+
+    /** The reply has the estimate as its {@code row_count}. */
+    public void estimateRowCount(long timeoutMs, Consumer<QueryResult> callback) {
+        RowCountEstimate.estimateRowCount(queries, getTopology(), timeoutMs, callback);
     }
 
     public ScanCursors getScanCursors() {

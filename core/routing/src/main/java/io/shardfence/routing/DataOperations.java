@@ -1,5 +1,7 @@
 package io.shardfence.routing;
 
+import io.shardfence.protocol.wire.Transaction;
+import java.util.Objects;
 import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
 import io.shardfence.client.DataResult.Status;
@@ -109,13 +111,15 @@ final class DataOperations {
             long timeoutMs,
             BooleanSupplier isCancelled,
             Consumer<DataResult> callback) {
-        DataResult refusal = checkAdmission(kind, key, value);
+        Transaction transaction =
+                Transactions.isTransaction(kind) ? Transactions.parseTransaction(value) : Transaction.getDefaultInstance();
+        DataResult refusal = checkAdmission(kind, key, value, transaction);
         if (refusal != null) {
             env.scheduler().defer(() -> callback.accept(refusal));
             return () -> {};
         }
         long nowMs = env.scheduler().getNowMs();
-        PendingOperation operation = new PendingOperation(caller, kind, key, value, nowMs, timeoutMs, callback);
+        PendingOperation operation = new PendingOperation(caller, kind, key, value, Objects.requireNonNull(transaction), nowMs, timeoutMs, callback);
         operation.maxValueBytes = maxValueBytes;
         operation.isCancelledByCaller = isCancelled;
         int node = leaders.getLeader(routes.getOwner(operation.position));
@@ -270,7 +274,13 @@ final class DataOperations {
         }
     }
 
-    private @Nullable DataResult checkAdmission(OperationKind kind, ByteString key, ByteString value) {
+    private @Nullable DataResult checkAdmission(OperationKind kind, ByteString key, ByteString value, @Nullable Transaction transaction) {
+        if (Transactions.isTransaction(kind)) {
+            String violation = transaction == null ? "the transaction is malformed" : Transactions.findViolation(kind, key, transaction);
+            if (violation != null) {
+                return DataResult.createFailure(Status.INVALID, violation);
+            }
+        }
         if (key.size() > Limits.MAX_KEY_BYTES) {
             return DataResult.createFailure(
                     Status.INVALID, "key of " + key.size() + " bytes exceeds the limit of " + Limits.MAX_KEY_BYTES);
@@ -278,7 +288,7 @@ final class DataOperations {
         if (value.size() > Transactions.getMaxValueBytes(kind)) {
             return DataResult.createFailure(
                     Status.INVALID,
-                    "value of " + value.size() + " bytes exceeds the limit of " + Limits.MAX_VALUE_BYTES);
+                    (Transactions.isTransaction(kind) ? "transaction of " : "value of ") + value.size() + " bytes exceeds the limit of " + Transactions.getMaxValueBytes(kind));
         }
         if (getPendingCount() >= MAX_PENDING_OPERATIONS
                 || pendingBytes + key.size() + value.size() > MAX_PENDING_BYTES) {
@@ -410,6 +420,7 @@ final class DataOperations {
             }
         } else if (code == ResultCode.RESULT_CODE_OK
                 || code == ResultCode.RESULT_CODE_NO_MATCH
+                || code == ResultCode.RESULT_CODE_RESULT_TOO_LARGE
                 || code == ResultCode.RESULT_CODE_WATCH_FAILED) {
             // Late replies are sampled too, or a timeout below the real latency could never grow.
             health.recordLatency(peer, nowMs - (result.getAttempt() == 1 ? operation.firstSentMs : operation.sentMs));

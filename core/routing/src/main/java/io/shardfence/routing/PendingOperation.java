@@ -1,12 +1,15 @@
 package io.shardfence.routing;
 
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.shardfence.protocol.wire.Transaction;
+import io.shardfence.protocol.wire.TransactionResult;
+import java.util.List;
 import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.RowChecksums;
 import io.shardfence.protocol.Transactions;
 import io.shardfence.protocol.wire.OperationKind;
-import io.shardfence.protocol.wire.PreviousRow;
 import io.shardfence.protocol.wire.Result;
 import io.shardfence.protocol.wire.ResultCode;
 import java.nio.ByteBuffer;
@@ -22,6 +25,9 @@ final class PendingOperation {
     final OperationKind kind;
     final ByteString key;
     final ByteString value;
+    /** Empty unless {@link #value} holds one. */
+    final Transaction transaction;
+
     final long position;
     final int checksum;
     final long arrivalMs;
@@ -35,7 +41,7 @@ final class PendingOperation {
     /** Read before each attempt and confirmation, so that another thread can cancel without a task on the event loop. */
     BooleanSupplier isCancelledByCaller = NEVER_CANCELLED;
 
-    /** An upper bound on the lower sequences with which other callers wrote the key. */
+    /** An upper bound on the lower sequences with which other callers wrote one of its keys. */
     long conflictSequence;
     /** A shard has refused an attempt because another write of the key may have overtaken it. */
     boolean hasShardConflict;
@@ -80,6 +86,7 @@ final class PendingOperation {
             OperationKind kind,
             ByteString key,
             ByteString value,
+            Transaction transaction,
             long arrivalMs,
             long timeoutMs,
             Consumer<DataResult> callback) {
@@ -87,6 +94,7 @@ final class PendingOperation {
         this.kind = kind;
         this.key = key;
         this.value = value;
+        this.transaction = transaction;
         this.position = Positions.hashKey(key);
         this.checksum = RowChecksums.computeChecksum(position, key, value);
         this.arrivalMs = arrivalMs;
@@ -117,10 +125,28 @@ final class PendingOperation {
         return caller.abandonmentTimes != null && conflictSequence > caller.abandonmentSequence;
     }
 
-    /** Returns false if {@code result} carries a row that is not this key's as it was written. */
+    List<ByteString> listWrittenKeys() {
+        return Transactions.isTransaction(kind) ? Transactions.listWrittenKeys(transaction) : List.of(key);
+    }
+
+    /** Returns false if {@code result} carries a row that is not its key's as it was written. */
     boolean isIntact(Result result) {
-        return !result.hasChecksum()
-                || result.getChecksum() == RowChecksums.computeChecksum(position, key, result.getValue());
+        if (!Transactions.isTransaction(kind)) {
+            return !result.hasChecksum() || matchesChecksum(key, result.getValue(), result.getChecksum());
+        }
+        try {
+            return TransactionResult.parseFrom(result.getValue()).getStepsList().stream()
+                    .allMatch(step -> step.getIndex() >= 0
+                            && step.getIndex() < transaction.getStepsCount()
+                            && (!step.hasValue()
+                                    || matchesChecksum(transaction.getSteps(step.getIndex()).getKey(), step.getValue(), step.getChecksum())));
+        } catch (InvalidProtocolBufferException e) {
+            return false;
+        }
+    }
+
+    private boolean matchesChecksum(ByteString rowKey, ByteString rowValue, int rowChecksum) {
+        return rowChecksum == RowChecksums.computeChecksum(position, rowKey, rowValue);
     }
 
     boolean isInFlight() {
@@ -131,16 +157,16 @@ final class PendingOperation {
         return !Transactions.isRead(kind);
     }
 
-    /** Converts a shard's definite result. That of a transaction is as of a GET just before it, or a constant of {@link KeyTransaction}. */
+    /** Converts a shard's definite result. {@link TagTransaction} decodes that of a transaction. */
     DataResult createResult(Result result) {
         boolean isMatch = result.getCode() == ResultCode.RESULT_CODE_OK;
         ByteString resultValue = result.getValue();
         if (result.getCode() == ResultCode.RESULT_CODE_WATCH_FAILED) {
-            return KeyTransaction.WATCH_FAILED;
-        } else if (result.getPreviousRow() == PreviousRow.PREVIOUS_ROW_VALUE_LOST) {
-            return KeyTransaction.VALUE_LOST;
-        } else if (kind == OperationKind.OPERATION_KIND_TRANSACTION) {
-            isMatch = result.getPreviousRow() == PreviousRow.PREVIOUS_ROW_PRESENT;
+            return TagTransaction.WATCH_FAILED;
+        } else if (result.getCode() == ResultCode.RESULT_CODE_RESULT_TOO_LARGE) {
+            return TagTransaction.RESULT_TOO_LARGE;
+        } else if (result.getValueLost()) {
+            return TagTransaction.VALUE_LOST;
         } else if (kind == OperationKind.OPERATION_KIND_WATCH) {
             resultValue = ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES)
                     .putLong(result.getWatchTime())

@@ -1,5 +1,11 @@
 package io.shardfence.shard;
 
+import io.shardfence.protocol.Transactions;
+import io.shardfence.protocol.wire.KeyWatch;
+import java.util.LinkedHashSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.RecentWrites;
@@ -24,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * <p>An attempt carries a logical time of this server at which its caller still waited for it. The next write begins
  * later, so it arrives at a higher time. An attempt therefore passes only if no write of its key that arrived after that
  * time has passed. Otherwise it waits until its sender confirms it with a newer time. See journal/decisions/abandoned-writes.md.
+ *
+ * <p>A transaction waits in the queue of each key that it writes or watches, and passes once it is the first in all of them.
  */
 final class LateWriteGuard {
     /** Above the longest timeout of an attempt at a round trip of 2 s. */
@@ -43,14 +51,17 @@ final class LateWriteGuard {
 
     private static final class Attempt {
         final PendingOperation pending;
-        final long keyHash;
+        final Transaction transaction;
+        final List<ByteString> writtenKeys;
+        /** Also the watched keys. */
+        final List<ByteString> keys;
+
         final long arrivalTime;
         final long ownershipTime;
         final ObjLongConsumer<PendingOperation> onPass;
         long confirmedTime;
-        /** Null unless the write is a transaction with a watch. */
-        @Nullable
-        Transaction watched;
+        /** The number of its queues in which it is the first. */
+        int leadingCount;
         /** The ticks for which a confirmed attempt has waited behind this one. */
         int blockingTickCount;
 
@@ -60,7 +71,15 @@ final class LateWriteGuard {
                 long ownershipTime,
                 ObjLongConsumer<PendingOperation> onPass) {
             this.pending = pending;
-            this.keyHash = Positions.hashWholeKey(pending.operation().getKey());
+            this.transaction = Transactions.decodeTransaction(pending.operation());
+            this.writtenKeys = Transactions.isTransaction(pending.operation().getKind())
+                    ? Transactions.listWrittenKeys(transaction)
+                    : List.of(pending.operation().getKey());
+            this.keys = transaction.getWatchesCount() == 0
+                    ? writtenKeys
+                    : Stream.concat(writtenKeys.stream(), transaction.getWatchesList().stream().map(KeyWatch::getKey))
+                            .distinct()
+                            .toList();
             this.arrivalTime = arrivalTime;
             this.ownershipTime = ownershipTime;
             this.onPass = onPass;
@@ -79,51 +98,34 @@ final class LateWriteGuard {
     /**
      * Passes the write to {@code onPass}, now or later and with the logical time of that call, or refuses it. The writes that earlier leaders or owners passed arrived
      * before the logical time {@code ownershipTime}.
+     *
+     * <p>A transaction passes as a failed watch if another write of a watched key may have passed since. Only the log can tell
+     * whether that write was an earlier attempt of the transaction.
      */
     void admitWrite(PendingOperation pending, long ownershipTime, ObjLongConsumer<PendingOperation> onPass) {
         Attempt attempt = new Attempt(pending, replies.getClock().advanceTime(), ownershipTime, onPass);
         Operation write = pending.operation();
+        if (Transactions.isFullyWatched(attempt.transaction)) {
+            attempt.confirmedTime = attempt.arrivalTime;
+        }
         setConfirmedTime(attempt, write.hasAbandonmentTime() ? write.getAbandonmentTime() : pending.confirmedTime());
-        ByteString key = write.getKey();
-        if (!queues.containsKey(key) && canPass(attempt)) {
+        if (canPass(attempt)) {
             passAttempt(attempt);
-            return;
-        }
-        tracer.hitProbe(ShardProbe.WRITE_AWAITED_CONFIRMATION);
-        getQueue(key).add(attempt);
-        Attempt superseded = unconfirmed.put(attempt.getId(), attempt);
-        replies.requestConfirmation(pending);
-        if (superseded != null) {
-            refuseAttempt(superseded);
-        }
-    }
-
-    /** As {@link #admitWrite}, for a write that nobody can confirm, so it never waits. */
-    void admitAbandonedWrite(PendingOperation pending, long ownershipTime, ObjLongConsumer<PendingOperation> onPass) {
-        Attempt attempt = new Attempt(pending, replies.getClock().advanceTime(), ownershipTime, onPass);
-        setConfirmedTime(attempt, pending.operation().getAbandonmentTime());
-        if (!queues.containsKey(pending.operation().getKey()) && canPass(attempt)) {
-            passAttempt(attempt);
-        } else {
+        } else if (isConfirmed(attempt)) {
+            // It must not overtake a queued write, whose confirmation may date from before this one began.
+            enqueueAttempt(attempt);
+        } else if (write.hasAbandonmentTime() && write.getConfirmationDelayMs() == 0) {
+            // Nobody can confirm it.
             sendRefusal(attempt);
+        } else {
+            tracer.hitProbe(ShardProbe.WRITE_AWAITED_CONFIRMATION);
+            Attempt superseded = unconfirmed.put(attempt.getId(), attempt);
+            enqueueAttempt(attempt);
+            replies.requestConfirmation(pending);
+            if (superseded != null) {
+                refuseAttempt(superseded);
+            }
         }
-    }
-
-    /**
-     * As {@link #admitWrite}, for a {@code transaction} with a watch. It always passes, but as a failed watch if another write of
-     * its key may have passed since. Only the log can tell whether that write was an earlier attempt of the transaction.
-     */
-    void admitWatchedWrite(
-            PendingOperation pending,
-            Transaction transaction,
-            long ownershipTime,
-            ObjLongConsumer<PendingOperation> onPass) {
-        Attempt attempt = new Attempt(pending, replies.getClock().advanceTime(), ownershipTime, onPass);
-        attempt.watched = transaction;
-        attempt.confirmedTime = attempt.arrivalTime;
-        // It must not overtake a queued write, whose confirmation may date from before this one began.
-        getQueue(pending.operation().getKey()).add(attempt);
-        advanceQueue(pending.operation().getKey());
     }
 
     void confirmWrites(List<WriteId> writes, long confirmedTime) {
@@ -133,7 +135,7 @@ final class LateWriteGuard {
                 setConfirmedTime(attempt, confirmedTime);
                 if (isConfirmed(attempt)) {
                     unconfirmed.remove(attempt.getId());
-                    advanceQueue(attempt.pending.operation().getKey());
+                    passReadyAttempts(List.of(attempt));
                 }
             }
         }
@@ -159,23 +161,24 @@ final class LateWriteGuard {
 
     /** Refuses the attempts whose confirmation is overdue. */
     void onTick(long nowMs) {
-        for (ByteString key : List.copyOf(queues.keySet())) {
-            List<Attempt> overdue = new ArrayList<>();
+        Set<Attempt> blocking = new LinkedHashSet<>();
+        for (ArrayDeque<Attempt> queue : queues.values()) {
             boolean isBlocking = false;
-            for (var iterator = getQueue(key).descendingIterator(); iterator.hasNext(); ) {
+            for (var iterator = queue.descendingIterator(); iterator.hasNext(); ) {
                 Attempt attempt = iterator.next();
                 if (isConfirmed(attempt)) {
                     isBlocking = true;
-                } else if (nowMs - attempt.pending.arrivalMs() >= MAX_WAIT_MS
-                        || (isBlocking
-                                && attempt.blockingTickCount++
-                                        >= getMaxBlockingTickCount(attempt.pending.operation()))) {
-                    iterator.remove();
-                    overdue.add(attempt);
+                } else if (isBlocking) {
+                    blocking.add(attempt);
                 }
             }
-            overdue.forEach(this::sendRefusal);
-            advanceQueue(key);
+        }
+        for (Attempt attempt : List.copyOf(unconfirmed.values())) {
+            if (nowMs - attempt.pending.arrivalMs() >= MAX_WAIT_MS
+                    || (blocking.contains(attempt)
+                            && attempt.blockingTickCount++ >= getMaxBlockingTickCount(attempt.pending.operation()))) {
+                refuseAttempt(attempt);
+            }
         }
     }
 
@@ -186,8 +189,28 @@ final class LateWriteGuard {
         return Math.max(1 << doublings, delayMs / ServerNode.TICK_INTERVAL_MS);
     }
 
-    private ArrayDeque<Attempt> getQueue(ByteString key) {
-        return queues.computeIfAbsent(key, unused -> new ArrayDeque<>(2));
+    private void enqueueAttempt(Attempt attempt) {
+        for (ByteString key : attempt.keys) {
+            ArrayDeque<Attempt> queue = queues.computeIfAbsent(key, unused -> new ArrayDeque<>(2));
+            attempt.leadingCount += queue.isEmpty() ? 1 : 0;
+            queue.add(attempt);
+        }
+    }
+
+    /** Returns the attempts that have thereby become the first in all of their queues. */
+    private List<Attempt> dequeueAttempt(Attempt attempt) {
+        List<Attempt> successors = new ArrayList<>();
+        for (ByteString key : attempt.keys) {
+            ArrayDeque<Attempt> queue = Objects.requireNonNull(queues.get(key));
+            boolean wasFirst = queue.element() == attempt;
+            queue.remove(attempt);
+            if (queue.isEmpty()) {
+                queues.remove(key);
+            } else if (wasFirst && ++queue.element().leadingCount == queue.element().keys.size()) {
+                successors.add(queue.element());
+            }
+        }
+        return successors;
     }
 
     private void setConfirmedTime(Attempt attempt, long time) {
@@ -200,50 +223,56 @@ final class LateWriteGuard {
         return attempt.confirmedTime >= attempt.arrivalTime;
     }
 
+    /** For an attempt that is in no queue. */
     private boolean canPass(Attempt attempt) {
         Operation write = attempt.pending.operation();
-        return attempt.confirmedTime >= attempt.ownershipTime
-                && attempt.confirmedTime
-                        >= recentWrites.getConflictTime(attempt.keyHash, write.getSession(), write.getSequence());
+        for (ByteString key : attempt.keys) {
+            if (queues.containsKey(key)
+                    || attempt.confirmedTime
+                            < recentWrites.getConflictTime(Positions.hashWholeKey(key), write.getSession(), write.getSequence())) {
+                return false;
+            }
+        }
+        return attempt.confirmedTime >= attempt.ownershipTime || attempt.keys.isEmpty();
     }
 
-    private void advanceQueue(ByteString key) {
-        ArrayDeque<Attempt> queue = queues.get(key);
-        // A confirmed attempt can pass: the writes of its key pass in order of arrival.
-        while (queue != null && !queue.isEmpty() && isConfirmed(queue.element())) {
-            passAttempt(queue.remove());
-        }
-        if (queue != null && queue.isEmpty()) {
-            queues.remove(key, queue);
+    /** A confirmed attempt can pass: the writes of each key pass in order of arrival. */
+    private void passReadyAttempts(List<Attempt> candidates) {
+        for (ArrayDeque<Attempt> remaining = new ArrayDeque<>(candidates); !remaining.isEmpty(); ) {
+            Attempt attempt = remaining.remove();
+            if (isConfirmed(attempt) && attempt.leadingCount == attempt.keys.size()) {
+                remaining.addAll(dequeueAttempt(attempt));
+                passAttempt(attempt);
+            }
         }
     }
 
     private void passAttempt(Attempt attempt) {
         Operation write = attempt.pending.operation();
         long passTime = replies.getClock().advanceTime();
-        Transaction watched = attempt.watched;
-        if (watched != null && !isUnchangedSince(attempt, watched.getWatchTime())) {
-            attempt.onPass.accept(attempt.pending.withFailedWatch(), passTime);
-            return;
+        for (KeyWatch watch : attempt.transaction.getWatchesList()) {
+            if (!isUnchanged(watch, attempt.ownershipTime)) {
+                attempt.onPass.accept(attempt.pending.withFailedWatch(), passTime);
+                return;
+            }
         }
-        if (watched == null || watched.getStepsCount() > 0) {
+        for (ByteString key : attempt.writtenKeys) {
             recentWrites.addWrite(
-                    attempt.keyHash, write.getSession(), write.getSequence(), attempt.arrivalTime, passTime);
+                    Positions.hashWholeKey(key), write.getSession(), write.getSequence(), attempt.arrivalTime, passTime);
         }
         attempt.onPass.accept(attempt.pending, passTime);
     }
 
-    private boolean isUnchangedSince(Attempt attempt, long watchTime) {
-        return replies.getClock().hasIssued(watchTime)
-                && watchTime >= attempt.ownershipTime
-                && watchTime >= recentWrites.getLastPassTime(attempt.keyHash);
+    private boolean isUnchanged(KeyWatch watch, long ownershipTime) {
+        return replies.getClock().hasIssued(watch.getTime())
+                && watch.getTime() >= ownershipTime
+                && watch.getTime() >= recentWrites.getLastPassTime(Positions.hashWholeKey(watch.getKey()));
     }
 
     private void refuseAttempt(Attempt attempt) {
-        ByteString key = attempt.pending.operation().getKey();
-        getQueue(key).remove(attempt);
+        List<Attempt> successors = dequeueAttempt(attempt);
         sendRefusal(attempt);
-        advanceQueue(key);
+        passReadyAttempts(successors);
     }
 
     private void sendRefusal(Attempt attempt) {

@@ -1,5 +1,6 @@
 package io.shardfence.shard;
 
+import io.shardfence.protocol.Steps;
 import io.shardfence.protocol.Disputes;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.RowChecksums;
@@ -41,8 +42,8 @@ final class OperationHandler {
     private static final int MAX_WAITING_COUNT = 8_192;
     private static final int MAX_ENTRY_BYTES = 512 << 10;
     private static final int WRITE_OVERHEAD_BYTES = 48;
-    /** Limits an entry to 32 values that each replica must read before it applies the entry. */
-    private static final int RETURNED_VALUE_BYTES = MAX_ENTRY_BYTES / 32;
+    /** Ends an entry at 32 values that each replica must read before it applies the entry. */
+    private static final int READ_VALUE_BYTES = MAX_ENTRY_BYTES / 32;
 
     private static final int READ_OVERHEAD_BYTES = 1 << 10;
     private static final long MAX_UNAPPLIED_BYTES = 32 << 20;
@@ -94,7 +95,7 @@ final class OperationHandler {
                 || WriteActions.hasUnknownRowField(operation)
                 || operation.getKey().size() > Limits.MAX_KEY_BYTES
                 || operation.getValue().size() > Transactions.getMaxValueBytes(operation.getKind())
-                || (Transactions.isTransaction(operation) && !Transactions.isValid(operation))) {
+                || (Transactions.isTransaction(operation.getKind()) && !Transactions.isValid(operation))) {
             sendResult(pending, ResultCode.RESULT_CODE_INVALID);
         } else if (pending.isRead() && !RowChecksums.isIntact(operation)) {
             refuseDamagedOperation(pending);
@@ -194,8 +195,8 @@ final class OperationHandler {
     }
 
     private static boolean mayAddRow(Operation write) {
-        return Transactions.isTransaction(write)
-                ? Transactions.decodeTransaction(write).getStepsList().stream().anyMatch(OperationHandler::mayAddRow)
+        return Transactions.isTransaction(write.getKind())
+                ? Transactions.decodeTransaction(write).getStepsList().stream().anyMatch(step -> Steps.isWrite(step) && step.getKind() != OperationKind.OPERATION_KIND_DELETE)
                 : write.getKind() != OperationKind.OPERATION_KIND_DELETE;
     }
 
@@ -231,16 +232,7 @@ final class OperationHandler {
         // A sender adopts a map version at once, so a current version does not show that its caller still waited after
         // a move.
         long ownershipTime = ownershipTimes.getTime(row.chunk());
-        ObjLongConsumer<PendingOperation> onPass = (passed, passTime) -> addWrite(passed, term, passTime);
-        Transaction transaction = Transactions.decodeTransaction(pending.operation());
-        if (transaction.hasWatchTime()) {
-            guard.admitWatchedWrite(pending, transaction, ownershipTime, onPass);
-        } else if (pending.operation().hasAbandonmentTime()
-                && pending.operation().getConfirmationDelayMs() == 0) {
-            guard.admitAbandonedWrite(pending, ownershipTime, onPass);
-        } else {
-            guard.admitWrite(pending, ownershipTime, onPass);
-        }
+        guard.admitWrite(pending, ownershipTime, (passed, passTime) -> addWrite(passed, term, passTime));
     }
 
     /**
@@ -274,9 +266,7 @@ final class OperationHandler {
             firstPassTime = passTime;
         }
         writes.add(pending);
-        if (Transactions.decodeTransaction(pending.operation()).getReturnsValue()) {
-            writeBytes += RETURNED_VALUE_BYTES;
-        }
+        writeBytes += READ_VALUE_BYTES * Transactions.countReadValues(Transactions.decodeTransaction(pending.operation()));
         writeBytes += WRITE_OVERHEAD_BYTES + pending.getByteCount();
         if (writeBytes >= MAX_ENTRY_BYTES) {
             proposeWrites();
@@ -361,6 +351,10 @@ final class OperationHandler {
                         pending.peer(),
                         Lane.DATA,
                         () -> {
+                            if (Transactions.isTransaction(pending.operation().getKind())) {
+                                readTransaction(pending);
+                                return;
+                            }
                             server.replies().getReadScheduler().beginStoreRead();
                             scheduledReads.add(pending);
                             flush.request();
@@ -373,6 +367,19 @@ final class OperationHandler {
         if (checkRead(pending, row, replica.getTerm())) {
             server.replies()
                     .sendResult(pending, createResult(ResultCode.RESULT_CODE_OK).setWatchTime(getWatchTime(row)));
+        }
+    }
+
+    private void readTransaction(PendingOperation pending) {
+        RowAddress row = locateRow(pending);
+        if (checkRead(pending, row, replica.getTerm())) {
+            ReadTransaction.readRows(
+                    state,
+                    server.replies().getReadScheduler(),
+                    storeReads,
+                    pending.operation(),
+                    row,
+                    result -> sendResult(pending, createResult(result.getCode()).mergeFrom(result)));
         }
     }
 

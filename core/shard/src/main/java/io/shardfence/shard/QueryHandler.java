@@ -75,7 +75,7 @@ final class QueryHandler {
     void handleQuery(int peer, ShardQuery query) {
         Consumer<ShardQueryReply.Builder> respond = reply -> sendReply(server, peer, query, reply);
         switch (query.getQueryCase()) {
-            case LIST_CHUNKS -> readLinearizably(peer, query, () -> respond.accept(listChunks()));
+            case LIST_CHUNKS -> readLinearizably(peer, query, () -> respond.accept(query.getListChunks().getCountsRows() ? countRows() : listChunks()));
             case CHECK_ENTRIES ->
                 readLinearizably(peer, query, () -> respond.accept(checkEntries(query.getCheckEntries())));
             case OPEN_SNAPSHOT ->
@@ -189,6 +189,13 @@ final class QueryHandler {
                 .setAppliedEntry(state.getAppliedEntry());
     }
 
+    private ShardQueryReply.Builder countRows() {
+        ShardQueryReply.Builder reply = listChunks();
+        return reply.setRowCount(Math.round(reply.getChunksList().stream()
+                .mapToDouble(range -> state.getSamples().estimateRowCount(range.getStart(), range.getEnd()))
+                .sum()));
+    }
+
     private ShardQueryReply.Builder checkEntries(CheckEntries request) {
         return createReply(ResultCode.RESULT_CODE_OK)
                 .setLacksEntry(!request.getEntriesList().stream().allMatch(state.getHistory()::containsEntry));
@@ -251,11 +258,11 @@ final class QueryHandler {
 
     private void scanServedKeys(ScanKeys request, int start, Consumer<ShardQueryReply.Builder> respond) {
         // A frozen chunk may already belong to its recipient, so the scan ends before it.
-        int end = state.getCopies()
+        int end = request.hasEndKey() ? start + 1 : state.getCopies()
                 .findNextFrozenChunk(
                         start, state.getOwnership().findOwnedEnd(start, start + MAX_SCAN_CHUNKS, MAX_SCAN_EXTENTS));
         int maxKeyCount = Math.max(1, Math.min(request.getMaxKeyCount(), MAX_SCAN_KEYS));
-        RowCursor afterEnd = end < state.getSpace().chunkCount()
+        RowCursor afterEnd = !request.hasEndKey() && end < state.getSpace().chunkCount()
                 ? RowCursor.newBuilder()
                         .setPosition(state.getSpace().getFirstPosition(end))
                         .build()
@@ -269,18 +276,22 @@ final class QueryHandler {
             respond.accept(reply);
         };
         Consumer<RowPage> onPage = page -> {
-            List<Row> keys = page.rows().stream()
+            List<Row> rows = request.getReturnsValues() ? page.rows() : page.rows().stream()
                     .map(row -> RowChecksums.createRow(row.getKey(), ByteString.EMPTY))
                     .toList();
             RowCursor next = page.next() != null ? page.next() : afterEnd;
-            ResultCode refusal = Disputes.findRefusal(state.getScrub(), Disputes.createRange(request.getFrom(), next));
+            long position = request.getFrom().getPosition();
+            ResultCode refusal = Disputes.findRefusal(state.getScrub(),
+                    request.hasEndKey() ? Disputes.createRange(position, position) : Disputes.createRange(request.getFrom(), next));
             finish.accept(
-                    refusal == null ? createPageReply(keys, next).setAppliedEntry(appliedEntry) : createReply(refusal));
+                    refusal == null ? createPageReply(rows, next).setAppliedEntry(appliedEntry) : createReply(refusal));
         };
-        snapshot.readPage(
-                request.getFrom(),
-                maxKeyCount,
-                server.rules().getMaxPageBytes(),
-                storeReads.trackRead(onPage, () -> finish.accept(createReply(ResultCode.RESULT_CODE_NOT_LEADER))));
+        Consumer<RowPage> trackedRead =
+                storeReads.trackRead(onPage, () -> finish.accept(createReply(ResultCode.RESULT_CODE_NOT_LEADER)));
+        if (request.hasEndKey()) {
+            snapshot.readRange(request, maxKeyCount, server.rules().getMaxPageBytes(), trackedRead);
+        } else {
+            snapshot.readPage(request.getFrom(), maxKeyCount, server.rules().getMaxPageBytes(), trackedRead);
+        }
     }
 }

@@ -1,5 +1,6 @@
 package io.shardfence.shard;
 
+import io.shardfence.protocol.wire.KeyWatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -79,7 +80,7 @@ class ShardReplicaTest {
                         .setSequence(1)
                         .setKey(ByteString.copyFromUtf8("key"))
                         .setValue(Transaction.newBuilder()
-                                .setWatchTime(watchTime)
+                                .addWatches(KeyWatch.newBuilder().setKey(ByteString.copyFromUtf8("key")).setTime(watchTime))
                                 .build()
                                 .toByteString())
                         .build());

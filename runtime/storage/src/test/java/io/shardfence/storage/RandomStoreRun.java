@@ -196,13 +196,20 @@ final class RandomStoreRun {
         int maxRowCount = 1 + random.nextInt(2 * POSITION_COUNT);
         int maxBytes = 1 + random.nextInt(4 << 20);
         List<StorePage> pages = new ArrayList<>();
+        List<StorePage> reversePages = new ArrayList<>();
         open.snapshot().readPage(ranges, maxRowCount, maxBytes, pages::add);
+        open.snapshot().readReversePage(ranges.get(0), maxRowCount, maxBytes, reversePages::add);
         assertThat(pages).isEmpty();
-        binding.waitUntil(() -> !pages.isEmpty());
+        assertThat(reversePages).isEmpty();
+        binding.waitUntil(() -> !pages.isEmpty() && !reversePages.isEmpty());
         List<Map.Entry<byte[], byte[]>> rows = new ArrayList<>();
         ranges.forEach(range -> rows.addAll(selectRows(open.model(), range).entrySet()));
+        assertPage(pages.get(0), rows, maxRowCount, maxBytes);
+        assertPage(reversePages.get(0), List.copyOf(selectRows(open.model(), ranges.get(0)).descendingMap().entrySet()), maxRowCount, maxBytes);
+    }
+
+    private void assertPage(StorePage page, List<Map.Entry<byte[], byte[]>> rows, int maxRowCount, int maxBytes) {
         int rowCount = Math.min(maxRowCount, countRowsWithin(rows, maxBytes));
-        StorePage page = pages.get(0);
         assertSameArrays(
                 page.keys(),
                 rows.stream().limit(rowCount).map(Map.Entry::getKey).toList());

@@ -1,5 +1,7 @@
 package io.shardfence.checker;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntToLongFunction;
@@ -24,6 +26,8 @@ public final class History {
     final List<MovesObservation> movesObservations = new ArrayList<>();
     final List<SnapshotObservation> snapshots = new ArrayList<>();
     final List<BackupObservation> backups = new ArrayList<>();
+    final Set<AtomicPair> pairs = new LinkedHashSet<>();
+    final List<AtomicPair.Read> pairReads = new ArrayList<>();
     MapObservation initialMap = new MapObservation(0, List.of());
     long liveSinceNs = Long.MAX_VALUE;
 
@@ -70,6 +74,15 @@ public final class History {
 
     public synchronized void recordMoves(long timeNs, List<Long> moveIds) {
         movesObservations.add(new MovesObservation(timeNs, moveIds));
+    }
+
+    public synchronized void declarePair(AtomicPair pair) {
+        pairs.add(pair);
+    }
+
+    /** Records a read that claims to be one instant. The operation log gets a GET of each key besides. */
+    public synchronized void recordPairRead(AtomicPair pair, long firstValue, long secondValue, long invokeNs) {
+        pairReads.add(new AtomicPair.Read(pair, firstValue, secondValue, "the read that began at " + invokeNs));
     }
 
     public synchronized void recordBackup(BackupObservation backup) {

@@ -18,6 +18,7 @@ public final class HistoryChecker {
             new CommandCheck(commands, findings).checkCommands();
             new SnapshotCheck(history, replay, findings).checkSnapshots(windows);
             new KeyCheck(history, findings).checkKeys();
+            AtomicityCheck.checkPairs(history, findings);
             BackupCheck.checkBackups(history, findings);
             new LivenessCheck(history, commands, findings).checkLiveness();
         }

@@ -33,6 +33,7 @@ public final class OperationLog {
 
     private final List<long[]> blocks = new ArrayList<>();
     private final Int2LongMap previousValues = new Int2LongOpenHashMap();
+    private final BitSet counterKeys = new BitSet();
     private int operationCount;
     private int keyBound;
 
@@ -58,15 +59,21 @@ public final class OperationLog {
         return index;
     }
 
+    /** As {@link #recordInvocation}, for an increment by 1 of a key that has no other writes. A counter's value is its own id. */
+    public synchronized int recordIncrement(int key, long invokeNs) {
+        counterKeys.set(key);
+        return recordInvocation(OperationType.SET, key, Long.MAX_VALUE, invokeNs);
+    }
+
     /**
      * Records the reply to the invocation at {@code index}.
      *
-     * @param readValue the id of the value that a GET returned; ignored for other types and results
+     * @param readValue the id of the value that a GET or an increment returned; ignored for other types and results
      */
     public synchronized void recordCompletion(int index, OperationResult result, long readValue, long completeNs) {
         long header = getField(index, HEADER);
         setField(index, HEADER, (header & ~0xffL) | result.ordinal());
-        if (decodeType(header).isGet()) {
+        if (decodeType(header).isGet() || counterKeys.get(getKey(index))) {
             setField(index, VALUE, readValue);
         }
         setField(index, COMPLETE_NS, completeNs);
@@ -114,7 +121,7 @@ public final class OperationLog {
                 while (next < offsets[key]) {
                     operations.add(getOperation(sortedIndexes[next++]));
                 }
-                visitor.accept(key, operations);
+                visitor.accept(key, counterKeys.get(key) ? Increments.convertToSets(operations) : operations);
             }
         }
     }

@@ -1,6 +1,9 @@
 package io.shardfence.fakes;
 
 import io.shardfence.protocol.env.BulkVisitor;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.function.Function;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.RowCheck;
 import io.shardfence.protocol.env.StorePage;
@@ -38,10 +41,37 @@ final class FakeSnapshot implements StoreSnapshot {
             int maxBytes,
             Consumer<StorePage> onPage,
             Consumer<StorePage> onDamage) {
+        readPage(ranges, visitor -> visitRows(ranges, visitor), maxRowCount, maxBytes, onPage, onDamage);
+    }
+
+    @Override
+    public void readReversePage(KeyRange keyRange, int maxRowCount, int maxBytes, Consumer<StorePage> onPage) {
+        readPage(List.of(keyRange), visitor -> visitRowsInReverse(keyRange, visitor), maxRowCount, maxBytes, onPage, page -> {});
+    }
+
+    private byte @Nullable [] visitRowsInReverse(KeyRange keyRange, StoreReader.Visitor visitor) {
+        ArrayDeque<Map.Entry<byte[], byte[]>> rows = new ArrayDeque<>();
+        visitRows(List.of(keyRange), (key, value) -> rows.offerFirst(Map.entry(key, value)));
+        for (Map.Entry<byte[], byte[]> row : rows) {
+            if (!visitor.visit(row.getKey(), row.getValue())) {
+                return row.getKey();
+            }
+        }
+        return null;
+    }
+
+    /** {@code traversal} returns the key that its visitor refused, or null. */
+    private void readPage(
+            List<KeyRange> ranges,
+            Function<StoreReader.Visitor, byte @Nullable []> traversal,
+            int maxRowCount,
+            int maxBytes,
+            Consumer<StorePage> onPage,
+            Consumer<StorePage> onDamage) {
         List<byte[]> keys = new ArrayList<>();
         List<byte[]> values = new ArrayList<>();
         long[] byteCount = {0};
-        byte[] nextKey = visitRows(ranges, (key, value) -> {
+        byte[] nextKey = traversal.apply((key, value) -> {
             boolean fits = keys.size() < maxRowCount && byteCount[0] < maxBytes;
             byteCount[0] += key.length + value.length;
             return fits && keys.add(key) && values.add(value);

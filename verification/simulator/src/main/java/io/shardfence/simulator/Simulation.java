@@ -1,5 +1,6 @@
 package io.shardfence.simulator;
 
+import java.util.BitSet;
 import io.shardfence.checker.CheckReport;
 import io.shardfence.checker.HistoryChecker;
 import io.shardfence.checker.OperationType;
@@ -165,7 +166,9 @@ public final class Simulation {
 
     /** Reads every key, the map and the ownership history, and judges the history. The map must not change meanwhile. */
     public CheckReport checkHistory() {
-        runOperations(OperationType.FINAL_GET, getAllKeys());
+        BitSet keys = recorder.getHistory().getOperations().getKeys();
+        keys.set(0, recorder.getKeys().getKeyCount());
+        runOperations(OperationType.FINAL_GET, keys.stream().boxed().toList());
         requireReply(callback -> operator.readMapPage(0, OperatorClient.MAX_TIMEOUT_MS, callback));
         HistoryReply page = readHistoryPage("");
         while (page.hasNext()) {

@@ -1,5 +1,11 @@
 package io.shardfence.simulator;
 
+import io.shardfence.protocol.wire.Step;
+import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.Steps;
+import io.shardfence.protocol.wire.KeyWatch;
+import io.shardfence.routing.TagTransaction;
+import org.junit.jupiter.params.provider.CsvSource;
 import static io.shardfence.protocol.wire.OperationKind.OPERATION_KIND_GET;
 import static io.shardfence.protocol.wire.OperationKind.OPERATION_KIND_SET;
 import static io.shardfence.protocol.wire.OperationKind.OPERATION_KIND_SET_IF_ABSENT;
@@ -18,8 +24,6 @@ import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.Transaction;
 import io.shardfence.routing.Caller;
-import io.shardfence.routing.KeyTransaction;
-import io.shardfence.routing.KeyTransaction.Step;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.RuleSet;
 import io.shardfence.simulator.cluster.SimulatedClient;
@@ -41,7 +45,9 @@ class TransactionTest {
 
     private static final ByteString INITIAL = encodeText("initial");
     private static final ByteString MINE = encodeText("mine");
-    private static final Step SET = new Step(OPERATION_KIND_SET, MINE);
+    private static final ByteString SIBLING = encodeText("{" + KEY.toStringUtf8() + "}sibling");
+    private static final Step SET = Steps.beginStep(OPERATION_KIND_SET, KEY, MINE).build();
+    private static final Step SET_GET = SET.toBuilder().setReturnsValue(true).build();
     private static final long TIMEOUT_MS = 60_000;
 
     private final Simulation simulation =
@@ -63,35 +69,35 @@ class TransactionTest {
 
     @Test
     void watchAdmitsOneWrite() {
-        ByteString watch = watchKey();
+        KeyWatch watch = watchKey();
 
         assertThat(runStep(SET, watch).status()).isEqualTo(Status.OK);
-        assertThat(runStep(new Step(OPERATION_KIND_SET, INITIAL), watch)).isEqualTo(KeyTransaction.WATCH_FAILED);
+        assertThat(runStep(SET.toBuilder().setValue(INITIAL).build(), watch)).isEqualTo(TagTransaction.WATCH_FAILED);
         assertThat(readRow()).isEqualTo(MINE);
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void writeOfTheSameValueFailsTheWatch(boolean usesSameRouter) {
-        ByteString watch = watchKey();
+        KeyWatch watch = watchKey();
         runOperation(usesSameRouter ? router : otherRouter, OPERATION_KIND_SET, INITIAL);
 
-        assertThat(runStep(SET, watch)).isEqualTo(KeyTransaction.WATCH_FAILED);
+        assertThat(runStep(SET, watch)).isEqualTo(TagTransaction.WATCH_FAILED);
         assertThat(readRow()).isEqualTo(INITIAL);
     }
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void moveOfTheKeyFailsTheWatch(int recipient) {
-        ByteString watch = watchKey();
+        KeyWatch watch = watchKey();
         moveChunks("0%..100%", recipient);
 
-        assertThat(runStep(SET, watch)).isEqualTo(KeyTransaction.WATCH_FAILED);
+        assertThat(runStep(SET, watch)).isEqualTo(TagTransaction.WATCH_FAILED);
     }
 
     @Test
     void moveOfOtherChunksToItsShardKeepsTheWatch() {
-        ByteString watch = watchKey();
+        KeyWatch watch = watchKey();
         moveChunks("50%..100%", 0);
 
         assertThat(runStep(SET, watch).status()).isEqualTo(Status.OK);
@@ -111,25 +117,97 @@ class TransactionTest {
         assertThat(readRow()).isEqualTo(INITIAL);
     }
 
-    @Test
-    void retryOfAnAppliedSetGetReturnsNoOtherValue() {
-        List<DataResult> results = startWithLostReply(new Step(OPERATION_KIND_SET, MINE, true), null);
-
-        assertThat(awaitRetry(results)).isEqualTo(KeyTransaction.VALUE_LOST);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void retryOfAnAppliedSetGetReturnsThePreviousValue(boolean movesKey) {
+        ByteString largest = ByteString.copyFrom(new byte[Limits.MAX_VALUE_BYTES]);
+        runOperation(router, OPERATION_KIND_SET, largest);
+        List<DataResult> results = startWithLostReply(SET_GET, null);
         assertThat(readRow()).isEqualTo(MINE);
+        if (movesKey) {
+            moveChunks("0%..100%", 1);
+        }
+
+        assertThat(getStepValue(SET_GET, awaitRetry(results))).isEqualTo(largest);
+    }
+
+    @Test
+    void retryWhoseValueWasDroppedReturnsNoOtherValue() {
+        ByteString largest = ByteString.copyFrom(new byte[Limits.MAX_VALUE_BYTES]);
+        runOperation(router, OPERATION_KIND_SET, largest);
+        Step swap = SET_GET.toBuilder().setValue(largest).build();
+        List<DataResult> results = new ArrayList<>();
+        dropsReplies = true;
+        for (int count = 0; count < 5; count++) {
+            router.client().execute(OPERATION_KIND_TRANSACTION, KEY, encodeTransaction(swap, null), TIMEOUT_MS, results::add);
+        }
+        simulation.getScheduler().runFor(100);
+        dropsReplies = false;
+        simulation.waitUntil("the retries end", () -> results.size() == 5);
+
+        assertThat(results).contains(TagTransaction.VALUE_LOST).allMatch(result -> result.equals(TagTransaction.VALUE_LOST) || getStepValue(swap, result).equals(largest));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void retryOfAnIncrementReturnsItsOwnSum(boolean movesKey) {
+        Step increment = Steps.createIncrement(KEY, 5);
+        runOperation(router, OPERATION_KIND_SET, encodeText("10"));
+        List<DataResult> results = startWithLostReply(increment, null);
+        assertThat(readRow()).isEqualTo(encodeText("15"));
+        runOperation(otherRouter, OPERATION_KIND_TRANSACTION, encodeTransaction(increment, null));
+        if (movesKey) {
+            moveChunks("0%..100%", 1);
+        }
+
+        assertThat(getStepValue(increment, awaitRetry(results))).isEqualTo(encodeText("15"));
+        assertThat(readRow()).isEqualTo(encodeText("20"));
     }
 
     @Test
     void retryOfARefusedInsertReturnsTheRow() {
-        List<DataResult> results = startWithLostReply(new Step(OPERATION_KIND_SET_IF_ABSENT, MINE, true), null);
+        Step insert = SET_GET.toBuilder().setKind(OPERATION_KIND_SET_IF_ABSENT).build();
 
-        assertThat(awaitRetry(results).value()).isEqualTo(INITIAL);
+        assertThat(getStepValue(insert, awaitRetry(startWithLostReply(insert, null)))).isEqualTo(INITIAL);
+    }
+
+    /** The later write is of a key that is neither the transaction's first nor watched. */
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void abandonedTransactionDoesNotUndoALaterWrite(boolean usesSameRouter, boolean watchesSibling) {
+        List<KeyWatch> watches = watchesSibling ? List.of(watchKey().toBuilder().setKey(SIBLING).build()) : List.of();
+        TagTransaction transaction = new TagTransaction(List.of(SET.toBuilder().setKey(SIBLING).build(), SET), watches);
+        Caller caller = new Caller();
+        simulation.getScheduler().runFor(100);
+        router.client().abandonWrites(caller);
+        runOperation(usesSameRouter ? router : otherRouter, OPERATION_KIND_SET, INITIAL);
+
+        DataResult result = simulation.awaitResult(callback -> router.client()
+                .execute(caller, OPERATION_KIND_TRANSACTION, SIBLING, transaction.encodeValue(), TIMEOUT_MS, callback));
+
+        assertThat(result.status()).isEqualTo(Status.UNAVAILABLE);
+        assertThat(readRow()).isEqualTo(INITIAL);
+    }
+
+    @Test
+    void abandonedWriteDoesNotUndoALaterTransaction() {
+        Caller caller = new Caller();
+        simulation.getScheduler().runFor(100);
+        router.client().abandonWrites(caller);
+        TagTransaction transaction = new TagTransaction(List.of(SET.toBuilder().setKey(SIBLING).build(), SET));
+        simulation.<DataResult>awaitResult(callback ->
+                otherRouter.client().execute(OPERATION_KIND_TRANSACTION, SIBLING, transaction.encodeValue(), TIMEOUT_MS, callback));
+
+        DataResult result = simulation.awaitResult(callback -> router.client().execute(caller, OPERATION_KIND_SET, KEY, INITIAL, TIMEOUT_MS, callback));
+
+        assertThat(result.status()).isEqualTo(Status.UNAVAILABLE);
+        assertThat(readRow()).isEqualTo(MINE);
     }
 
     @Test
     void setGetWhoseValueExceedsTheReplyLimitWritesNothing() {
         ByteString value =
-                new KeyTransaction(KEY, List.of(new Step(OPERATION_KIND_SET, MINE, true)), null).encodeValue();
+                encodeTransaction(SET_GET, null);
 
         DataResult result = simulation.awaitResult(callback -> router.client()
                 .executeWithReplyLimit(new Caller(), OPERATION_KIND_TRANSACTION, KEY, value, 1, TIMEOUT_MS, callback));
@@ -140,10 +218,8 @@ class TransactionTest {
 
     @Test
     void malformedTransactionIsInvalid() {
-        Operation otherKey =
-                Operation.newBuilder().setKind(OPERATION_KIND_SET).setKey(MINE).build();
-        Operation read =
-                Operation.newBuilder().setKind(OPERATION_KIND_GET).setKey(KEY).build();
+        Step otherKey = SET.toBuilder().setKey(MINE).build();
+        Step read = Steps.createStep(OPERATION_KIND_WATCH, KEY);
 
         for (ByteString value : List.of(
                 encodeText("no message"),
@@ -154,10 +230,10 @@ class TransactionTest {
         }
     }
 
-    private List<DataResult> startWithLostReply(Step step, ByteString watch) {
+    private List<DataResult> startWithLostReply(Step step, KeyWatch watch) {
         List<DataResult> results = new ArrayList<>();
         dropsReplies = true;
-        ByteString value = new KeyTransaction(KEY, List.of(step), watch).encodeValue();
+        ByteString value = encodeTransaction(step, watch);
         router.client().execute(OPERATION_KIND_TRANSACTION, KEY, value, TIMEOUT_MS, results::add);
         simulation.getScheduler().runFor(100);
         return results;
@@ -178,17 +254,25 @@ class TransactionTest {
         simulation.getScheduler().runFor(100);
     }
 
-    private ByteString watchKey() {
-        return runOperation(router, OPERATION_KIND_WATCH, ByteString.EMPTY).value();
+    private static ByteString encodeTransaction(Step step, KeyWatch watch) {
+        return new TagTransaction(List.of(step), watch == null ? List.of() : List.of(watch)).encodeValue();
+    }
+
+    private static ByteString getStepValue(Step step, DataResult result) {
+        return new TagTransaction(List.of(step)).getStepResults(result).get(0).value();
+    }
+
+    private KeyWatch watchKey() {
+        return TagTransaction.createWatch(KEY, runOperation(router, OPERATION_KIND_WATCH, ByteString.EMPTY));
     }
 
     private ByteString readRow() {
         return runOperation(otherRouter, OPERATION_KIND_GET, ByteString.EMPTY).value();
     }
 
-    private DataResult runStep(Step step, ByteString watch) {
+    private DataResult runStep(Step step, KeyWatch watch) {
         return runOperation(
-                router, OPERATION_KIND_TRANSACTION, new KeyTransaction(KEY, List.of(step), watch).encodeValue());
+                router, OPERATION_KIND_TRANSACTION, encodeTransaction(step, watch));
     }
 
     private DataResult runOperation(SimulatedClient client, OperationKind kind, ByteString value) {

@@ -30,6 +30,9 @@ public interface StoreSnapshot extends AutoCloseable {
             Consumer<StorePage> onPage,
             Consumer<StorePage> onDamage);
 
+    /** As {@link #readPage}, from the highest key of {@code range} downwards. */
+    void readReversePage(KeyRange range, int maxRowCount, int maxBytes, Consumer<StorePage> onPage);
+
     /**
      * Visits a part of a long scan: it reads ahead, bypasses the cache, and runs at a low priority under the pacer. {@code
      * onEnd} gets the key that {@code visitor} refused, or null if it took all, and never runs if a block is damaged.

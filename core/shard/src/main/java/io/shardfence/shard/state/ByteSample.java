@@ -55,6 +55,15 @@ final class ByteSample {
         return Math.max(0, byteCount);
     }
 
+    /** At level 0 the count is exact. An inherited sample describes a larger chunk, so it is scaled. */
+    double estimateRowCount() {
+        double rowCount = 0;
+        for (long entry : entries) {
+            rowCount += (double) getWeight(entry) / (entry & SIZE_MASK);
+        }
+        return inherited && entries.length > 0 ? rowCount * getByteCount() / sumWeights() : rowCount;
+    }
+
     boolean isInherited() {
         return inherited;
     }

@@ -58,6 +58,14 @@ public final class ChunkSamples {
         return total;
     }
 
+    public double estimateRowCount(int start, int end) {
+        double total = 0;
+        for (int chunk = findOccupied(start); chunk < end; chunk = findOccupied(chunk + 1)) {
+            total += samples.get(chunk).estimateRowCount();
+        }
+        return total;
+    }
+
     /** Nothing verifies the samples against the rows, so this must not decide whether a row exists. */
     boolean hasSamples(int start, int end) {
         return findOccupied(start) < end;

@@ -11,6 +11,11 @@ public record RowAddress(ByteString key, long position, int chunk) {
         return new RowAddress(key, position, space.getChunk(position));
     }
 
+    /** {@code otherKey} must have the same position. */
+    public RowAddress withKey(ByteString otherKey) {
+        return new RowAddress(otherKey, position, chunk);
+    }
+
     public RowAddress relocate(ChunkSpace space) {
         return new RowAddress(key, position, space.getChunk(position));
     }

@@ -1,5 +1,8 @@
 package io.shardfence.shard.state;
 
+import com.google.protobuf.ByteString;
+import io.shardfence.protocol.wire.ScanKeys;
+import java.util.Collection;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.KeyValueStore;
@@ -49,6 +52,28 @@ public final class RowSnapshot implements AutoCloseable {
     /** Reads from {@code from} until either limit is reached, with {@link #checkRows}. The callback never runs within the call. */
     public void readPage(RowCursor from, int maxRowCount, int maxBytes, Consumer<RowPage> onPage) {
         snapshot.readPage(listRanges(from), maxRowCount, maxBytes, checkRows(onPage));
+    }
+
+    /** As {@link #readPage}, for the rows of {@code keys}, which lie at {@code position} in the snapshot's only extent. */
+    public void readKeys(long position, Collection<ByteString> keys, int maxBytes, Consumer<RowPage> onPage) {
+        List<KeyRange> ranges = keys.stream()
+                .map(key -> encodeRow(position, key))
+                .map(rowKey -> KeyRange.createClosed(rowKey, rowKey))
+                .toList();
+        snapshot.readPage(
+                ranges, Integer.MAX_VALUE, maxBytes, checkRows((page, hash) -> onPage.accept(decodePage(page))));
+    }
+
+    /** As {@link #readPage}, for a {@code scan} with an {@code end_key}, within the snapshot's only extent. */
+    public void readRange(ScanKeys scan, int maxRowCount, int maxBytes, Consumer<RowPage> onPage) {
+        long position = scan.getFrom().getPosition();
+        KeyRange range = new KeyRange(encodeRow(position, scan.getFrom().getKey()), encodeRow(position, scan.getEndKey()));
+        Consumer<StorePage> onStorePage = checkRows((page, hash) -> onPage.accept(decodePage(page)));
+        if (scan.getReverse()) {
+            snapshot.readReversePage(range, maxRowCount, maxBytes, onStorePage);
+        } else {
+            snapshot.readPage(List.of(range), maxRowCount, maxBytes, onStorePage);
+        }
     }
 
     /** As {@link #readPage}, with the store's keys and values, and without a check. */
@@ -121,6 +146,10 @@ public final class RowSnapshot implements AutoCloseable {
                 onPage.accept(decodePage(page));
             }
         };
+    }
+
+    private byte[] encodeRow(long position, ByteString key) {
+        return StoreKeys.encodeKey(StoreKeys.ROW, extents.get(0).storageId(), position, key);
     }
 
     private int countIntactRows(StorePage page) {

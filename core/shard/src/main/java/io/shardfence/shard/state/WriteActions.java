@@ -1,10 +1,12 @@
 package io.shardfence.shard.state;
 
+import io.shardfence.protocol.Steps;
+import io.shardfence.protocol.TransactionRun;
+import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.RowChecksums;
 import io.shardfence.protocol.Transactions;
 import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.OperationKind;
-import io.shardfence.protocol.wire.PreviousRow;
 import io.shardfence.protocol.wire.Result;
 import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.Row;
@@ -30,11 +32,13 @@ public final class WriteActions {
     public static boolean isUnconditional(Operation operation) {
         return switch (operation.getKind()) {
             case OPERATION_KIND_SET, OPERATION_KIND_REPLACE, OPERATION_KIND_DELETE -> true;
+            case OPERATION_KIND_TRANSACTION ->
+                Transactions.decodeTransaction(operation).getStepsList().stream().allMatch(Steps::isUnconditional);
             default -> false;
         };
     }
 
-    /** Returns the code, and a transaction's previous row. The code is UNAVAILABLE, with nothing changed, if the chunk is frozen or not owned. */
+    /** Returns the code, and a transaction's result. The code is UNAVAILABLE, with nothing changed, if the chunk is frozen or not owned. */
     public Result applyWrite(Operation write) {
         RowAddress row = RowAddress.locate(write.getKey(), state.getSpace());
         Extent extent = state.ownership.findOwnedExtent(row.chunk());
@@ -54,13 +58,16 @@ public final class WriteActions {
             return toResult(ResultCode.RESULT_CODE_STALE_MAP_VERSION);
         }
         ResultCode code = state.writeRecords.findResult(write, extent.mapVersion());
+        boolean isTransaction = Transactions.isTransaction(write.getKind());
         Result result;
-        if (Transactions.isTransaction(write)) {
-            result = code == null ? applyTransaction(write, row, extent, copy) : repeatResult(write, code, row, extent);
-        } else if (code == null) {
-            code = isBulkLoad(write) ? BulkLoad.insertRows(state, write) : changeRow(write, row, extent, copy);
-            state.writeRecords.add(write, row.chunk(), code, false);
-            result = toResult(code);
+        if (code == null) {
+            result = isTransaction
+                    ? applyTransaction(write, row, extent, copy)
+                    : toResult(isBulkLoad(write) ? BulkLoad.insertRows(state, write) : changeRow(write, row, extent, copy));
+            state.writeRecords.add(write, row.chunk(), result);
+        } else if (isTransaction && (code == ResultCode.RESULT_CODE_OK || code == ResultCode.RESULT_CODE_NO_MATCH)) {
+            state.env.tracer().hitProbe(ShardProbe.TRANSACTION_RETRIED);
+            result = state.writeRecords.getRecordedResult(write);
         } else {
             if (code != ResultCode.RESULT_CODE_STALE_EPOCH) {
                 state.env.tracer().hitProbe(ShardProbe.DUPLICATE_WRITE_SUPPRESSED);
@@ -73,75 +80,34 @@ public final class WriteActions {
 
     /** A refusal is recorded too, so that no other attempt can apply after it. */
     private Result applyTransaction(Operation write, RowAddress row, Extent extent, @Nullable Copy copy) {
-        Transaction transaction = Transactions.decodeTransaction(write);
-        byte[] stored = state.rows.getPrefetchedValue(extent.storageId(), row);
-        Result.Builder result = Result.newBuilder().setCode(ResultCode.RESULT_CODE_NO_MATCH);
         if (write.getWatchFailed()) {
             state.env.tracer().hitProbe(ShardProbe.WATCH_FAILED);
-            result.setCode(ResultCode.RESULT_CODE_WATCH_FAILED);
-        } else if (transaction.getReturnsValue() && stored != null && exceedsReplyLimit(write, stored)) {
-            result.setCode(ResultCode.RESULT_CODE_NO_REPLY_SPACE);
-        } else {
-            if (stored != null) {
-                setPreviousRow(result, transaction, row, stored);
-            }
-            for (Operation step : transaction.getStepsList()) {
-                if (changeRow(step, row, extent, copy) == ResultCode.RESULT_CODE_OK) {
-                    result.setCode(ResultCode.RESULT_CODE_OK);
-                }
-            }
+            return toResult(ResultCode.RESULT_CODE_WATCH_FAILED);
         }
-        state.writeRecords.add(write, row.chunk(), result.getCode(), stored != null);
-        return result.build();
-    }
-
-    /**
-     * Answers a retry. A record has no value, so the previous one is lost, unless the transaction changed nothing and would do
-     * the same now: it then counts as having run now. A watch holds only for the first attempt.
-     */
-    private Result repeatResult(Operation write, ResultCode code, RowAddress row, Extent extent) {
-        boolean hasRun = code == ResultCode.RESULT_CODE_OK || code == ResultCode.RESULT_CODE_NO_MATCH;
-        if (!hasRun) {
-            return toResult(code);
+        TransactionRun run = new TransactionRun(Transactions.decodeTransaction(write), key -> {
+            byte[] stored = state.rows.getPrefetchedValue(extent.storageId(), row.withKey(key));
+            return stored == null
+                    ? null
+                    : KeyValueStore.isOmitted(stored)
+                            ? Row.getDefaultInstance()
+                            : state.getRowFormat().decodeUncheckedRow(key, stored);
+        });
+        ResultCode refusal = Transactions.checkResultSize(write, run.getResultBytes());
+        if (refusal != null) {
+            return toResult(refusal);
         }
-        state.env.tracer().hitProbe(ShardProbe.TRANSACTION_RETRIED);
-        if (!state.writeRecords.hasRowExisted(write)) {
-            return toResult(code);
-        }
-        Transaction transaction = Transactions.decodeTransaction(write);
-        Result.Builder result = Result.newBuilder().setCode(code);
-        byte[] stored = state.rows.getPrefetchedValue(extent.storageId(), row);
-        if (!transaction.getReturnsValue()) {
-            result.setPreviousRow(PreviousRow.PREVIOUS_ROW_PRESENT);
-        } else if (code == ResultCode.RESULT_CODE_NO_MATCH
-                && !transaction.hasWatchTime()
-                && stored != null
-                && !exceedsReplyLimit(write, stored)) {
-            setPreviousRow(result, transaction, row, stored);
-        } else {
-            result.setPreviousRow(PreviousRow.PREVIOUS_ROW_VALUE_LOST);
-        }
-        return result.build();
-    }
-
-    private void setPreviousRow(Result.Builder result, Transaction transaction, RowAddress row, byte[] stored) {
-        result.setPreviousRow(PreviousRow.PREVIOUS_ROW_PRESENT);
-        if (!transaction.getReturnsValue()) {
-            return;
-        }
-        Row previous = state.getRowFormat().decodeRow(row, stored);
-        if (previous == null) {
-            // The replica must finish the entry before it resigns.
-            state.env.scheduler().defer(() -> state.reportDamagedRow("a transaction"));
-            result.setPreviousRow(PreviousRow.PREVIOUS_ROW_VALUE_LOST);
-        } else {
-            result.setValue(previous.getValue()).setChecksum(previous.getChecksum());
-        }
-    }
-
-    /** It compares the stored length, so that every replica decides alike without decoding the row. */
-    private static boolean exceedsReplyLimit(Operation write, byte[] stored) {
-        return write.getMaxValueBytes() > 0 && stored.length > write.getMaxValueBytes();
+        run.getChangedRows()
+                .forEach((key, changed) -> storeRow(
+                        row.withKey(key),
+                        changed == null
+                                ? null
+                                : state.getRowFormat().encodeValue(changed.getValue(), changed.getChecksum()),
+                        extent,
+                        copy));
+        return Result.newBuilder()
+                .setCode(run.getChangedRows().isEmpty() ? ResultCode.RESULT_CODE_NO_MATCH : ResultCode.RESULT_CODE_OK)
+                .setValue(run.encodeResult())
+                .build();
     }
 
     private static Result toResult(ResultCode code) {
@@ -174,6 +140,12 @@ public final class WriteActions {
         byte[] value = write.getKind() == OperationKind.OPERATION_KIND_DELETE
                 ? null
                 : state.getRowFormat().encodeValue(write.getValue(), checksum);
+        storeRow(row, value, extent, copy);
+        return ResultCode.RESULT_CODE_OK;
+    }
+
+    /** Deletes the row if {@code value}, which is in its stored form, is null. */
+    private void storeRow(RowAddress row, byte @Nullable [] value, Extent extent, @Nullable Copy copy) {
         if (value == null) {
             state.deleteRecords.recordDelete(state.getRowFormat().getVersion(), row);
         }
@@ -188,6 +160,5 @@ public final class WriteActions {
             state.markCheckpointChanged();
         }
         state.env.tracer().onRowChange(state.shard, row.chunk());
-        return ResultCode.RESULT_CODE_OK;
     }
 }

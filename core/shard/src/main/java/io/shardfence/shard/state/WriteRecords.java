@@ -1,5 +1,6 @@
 package io.shardfence.shard.state;
 
+import io.shardfence.protocol.wire.Result;
 import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.wire.Operation;
@@ -21,6 +22,10 @@ import org.jspecify.annotations.Nullable;
 final class WriteRecords {
     private static final int TYPICAL_RECORD_BYTES = 24;
     private static final int MAX_RECORD_COUNT = 1 << 17;
+    /** A result up to this size, such as that of an increment, stays as long as its record. */
+    private static final int MAX_SMALL_VALUE_BYTES = 64;
+    /** For all larger results together. Records are kept in memory, and travel in one message with a move. */
+    private static final int MAX_LARGE_VALUE_BYTES = 4 << 20;
 
     private final KeyValueStore store;
     private final SessionFloors floors;
@@ -30,6 +35,7 @@ final class WriteRecords {
 
     private final LongLinkedOpenHashSet dirtySessions = new LongLinkedOpenHashSet();
     private int recordCount;
+    private long largeValueBytes;
     private long evictionBound;
     private long useCount;
 
@@ -73,6 +79,7 @@ final class WriteRecords {
                 session.chainEnds.remove(finished.getChainStart(), finished.getSequence());
             }
             recordCount--;
+            largeValueBytes -= getLargeValueBytes(finished);
         }
         WriteRecord record = session.records.findRecord(write.getSequence());
         if (record != null) {
@@ -91,18 +98,23 @@ final class WriteRecords {
     }
 
     /** {@link #findResult} must just have returned the recorded result of the transaction {@code write}. */
-    boolean hasRowExisted(Operation write) {
-        return Objects.requireNonNull(sessions.get(write.getSession()).records.findRecord(write.getSequence()))
-                .getRowExisted();
+    Result getRecordedResult(Operation write) {
+        WriteRecord record =
+                Objects.requireNonNull(sessions.get(write.getSession()).records.findRecord(write.getSequence()));
+        return Result.newBuilder()
+                .setCode(record.getCode())
+                .setValue(record.getValue())
+                .setValueLost(record.getValueLost())
+                .build();
     }
 
-    void add(Operation write, int chunk, ResultCode code, boolean rowExisted) {
+    void add(Operation write, int chunk, Result result) {
         insertRecord(WriteRecord.newBuilder()
                 .setSession(write.getSession())
                 .setSequence(write.getSequence())
                 .setChunk(chunk)
-                .setCode(code)
-                .setRowExisted(rowExisted)
+                .setCode(result.getCode())
+                .setValue(result.getValue())
                 .setChainStart(write.getChainStart())
                 .setFirstMapVersion(write.getFirstMapVersion())
                 .build());
@@ -139,7 +151,7 @@ final class WriteRecords {
     }
 
     long estimateByteCount() {
-        return (long) recordCount * TYPICAL_RECORD_BYTES;
+        return (long) recordCount * TYPICAL_RECORD_BYTES + largeValueBytes;
     }
 
     /** Evicts the least recently used sessions. Only a floor above all of its applied writes remains of each. */
@@ -150,12 +162,36 @@ final class WriteRecords {
             for (WriteRecord record : session.records.listRecords()) {
                 session.floor = Math.max(session.floor, record.getSequence() + 1);
                 evictionBound = Math.max(evictionBound, record.getFirstMapVersion() + 1);
+                largeValueBytes -= getLargeValueBytes(record);
             }
             recordCount -= session.records.listRecords().size();
             dirtySessions.add(sessionId);
             floors.putFloor(sessionId, session.floor);
         }
         floors.enforceLimit();
+        if (largeValueBytes > MAX_LARGE_VALUE_BYTES) {
+            dropLargeValues();
+        }
+    }
+
+    /** Drops the oldest, down to half of the limit, so that one pass over the records serves many writes. */
+    private void dropLargeValues() {
+        for (var entry : sessions.long2ObjectEntrySet()) {
+            for (var iterator = entry.getValue().records.listRecords().listIterator(); iterator.hasNext(); ) {
+                WriteRecord record = iterator.next();
+                if (largeValueBytes <= MAX_LARGE_VALUE_BYTES / 2) {
+                    return;
+                } else if (getLargeValueBytes(record) > 0) {
+                    largeValueBytes -= getLargeValueBytes(record);
+                    iterator.set(record.toBuilder().clearValue().setValueLost(true).build());
+                    dirtySessions.add(entry.getLongKey());
+                }
+            }
+        }
+    }
+
+    private static int getLargeValueBytes(WriteRecord record) {
+        return record.getValue().size() > MAX_SMALL_VALUE_BYTES ? record.getValue().size() : 0;
     }
 
     void saveChanges() {
@@ -184,6 +220,8 @@ final class WriteRecords {
     }
 
     private void insertRecord(Session session, WriteRecord record) {
+        WriteRecord replaced = session.records.findRecord(record.getSequence());
+        largeValueBytes += getLargeValueBytes(record) - (replaced == null ? 0 : getLargeValueBytes(replaced));
         if (session.records.putRecord(record)) {
             recordCount++;
         }

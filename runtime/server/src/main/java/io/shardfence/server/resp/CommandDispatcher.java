@@ -6,16 +6,19 @@ import java.util.function.Supplier;
 /** Turns one connection's commands into executions. */
 final class CommandDispatcher {
     private final Keyspace keyspace;
+    private final ServerInfo info;
     private final Handshake handshake;
     private final TransactionCommands transaction;
 
-    CommandDispatcher(Keyspace keyspace, Handshake handshake, TransactionCommands transaction) {
-        this.keyspace = keyspace;
+    CommandDispatcher(RouterContext router, Handshake handshake, TransactionCommands transaction) {
+        this.keyspace = router.keyspace();
+        this.info = router.info();
         this.handshake = handshake;
         this.transaction = transaction;
     }
 
     Execution dispatchCommand(String name, Request.Command command) {
+        info.recordCommand();
         if (!handshake.isAuthenticated() && !name.equals("AUTH") && !name.equals("HELLO")) {
             return Execution.createImmediate(Handshake.AUTH_REQUIRED);
         } else if (name.equals("EXEC")) {
@@ -29,13 +32,15 @@ final class CommandDispatcher {
     }
 
     private Execution parseCommand(String name, Request.Command command) {
+        ParsedCommand parsed = DataCommands.parseCommand(name, command);
+        if (parsed != null) {
+            return parsed.createExecution();
+        }
         return switch (name) {
-            case "GET" -> DataCommands.parseGet(command);
-            case "SET" -> DataCommands.parseSet(command);
-            case "MGET" -> DataCommands.parseMultiKey(OperationKind.OPERATION_KIND_GET, command);
-            case "EXISTS" -> DataCommands.parseMultiKey(OperationKind.OPERATION_KIND_EXISTS, command);
-            case "DEL" -> DataCommands.parseMultiKey(OperationKind.OPERATION_KIND_DELETE, command);
             case "SCAN" -> ScanExecution.parseScan(keyspace, command);
+            case "RANGE" -> RangeExecution.parseRange(keyspace, command);
+            case "DBSIZE" -> runWithoutArguments(command, info::createDbsize);
+            case "INFO" -> info.parseInfo(command);
             case "WATCH" -> transaction.parseWatch(command);
             case "UNWATCH" -> runWithoutArguments(command, transaction::runUnwatch);
             case "MULTI" -> runWithoutArguments(command, transaction::runMulti);
@@ -43,11 +48,14 @@ final class CommandDispatcher {
         };
     }
 
-    /** Only commands whose parsing has no effect can wait for an EXEC. */
-    private Execution parseQueuedCommand(String name, Request.Command command) {
+    private ParsedCommand parseQueuedCommand(String name, Request.Command command) {
+        ParsedCommand parsed = DataCommands.parseCommand(name, command);
+        if (parsed != null) {
+            return parsed;
+        }
         return switch (name) {
-            case "GET", "SET", "MGET", "EXISTS", "DEL", "PING", "ECHO" -> parseCommand(name, command);
-            case "UNWATCH" -> runWithoutArguments(command, () -> Execution.createImmediate(Reply.OK));
+            case "PING", "ECHO" -> Execution.createImmediate(handshake.runCommand(name, command));
+            case "UNWATCH" -> Execution.createImmediate(command.getArgumentCount() == 1 ? Reply.OK : command.createArityError());
             default ->
                 Execution.createError("ERR Command '" + command.getName() + "' not allowed inside a transaction");
         };

@@ -7,7 +7,12 @@ interface Execution {
     /** Starts as much as {@code window} allows. Returns true once the next command may start. */
     boolean startOperations(OperationWindow window, Consumer<Reply> onReply);
 
-    record Immediate(Reply reply) implements Execution {
+    record Immediate(Reply reply) implements Execution, ParsedCommand {
+        @Override
+        public Execution createExecution() {
+            return this;
+        }
+
         @Override
         public boolean startOperations(OperationWindow window, Consumer<Reply> onReply) {
             onReply.accept(reply);
@@ -15,11 +20,11 @@ interface Execution {
         }
     }
 
-    static Execution createImmediate(Reply reply) {
+    static Immediate createImmediate(Reply reply) {
         return new Immediate(reply);
     }
 
-    static Execution createError(String text) {
+    static Immediate createError(String text) {
         return createImmediate(Reply.createError(text));
     }
 }

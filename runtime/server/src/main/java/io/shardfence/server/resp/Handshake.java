@@ -12,28 +12,12 @@ final class Handshake {
     static final Reply AUTH_REQUIRED = Reply.createError("NOAUTH Authentication required.");
 
     /** Clients choose their command syntax by this version. */
-    private static final String REDIS_VERSION = "6.2.0";
+    static final String REDIS_VERSION = "6.2.0";
 
     private static final int MAX_NAME_BYTES = 1 << 10;
     /** For all patterns of one CONFIG GET together, which are matched on the event loop. */
     private static final int MAX_CONFIG_PATTERN_BYTES = 1 << 10;
 
-    private static final String INFO = String.join(
-            "\r\n",
-            "# Server",
-            "redis_version:" + REDIS_VERSION,
-            "server_name:shardfence",
-            "redis_mode:standalone",
-            "",
-            "# Persistence",
-            "loading:0",
-            "",
-            "# Replication",
-            "role:master",
-            "",
-            "# Cluster",
-            "cluster_enabled:0",
-            "");
     private static final List<Parameter> PARAMETERS = List.of(
             new Parameter("save", ""),
             new Parameter("appendonly", "yes"),
@@ -78,10 +62,9 @@ final class Handshake {
                 count == 2 && command.getKeyword(1).equals("COUNT")
                         ? Reply.createInteger(0)
                         : Reply.createArray(List.of());
-            case "INFO" -> Reply.createBulk(INFO);
             default ->
                 Reply.createError("ERR unknown command '" + command.getText(0)
-                        + "'; the data commands are GET, SET, DEL, EXISTS, MGET, SCAN, WATCH, MULTI and EXEC");
+                        + "': Shardfence does not support it; docs/data-api.md lists the supported commands");
         };
     }
 
@@ -170,7 +153,7 @@ final class Handshake {
                         ? setClientName(command.arguments().get(2))
                         : command.createArityError();
             case "SETINFO" -> Reply.OK;
-            default -> Reply.createError("ERR unknown subcommand '" + command.getText(1) + "' of CLIENT");
+            default -> Reply.createError("ERR unknown subcommand '" + command.getText(1) + "' of CLIENT: Shardfence does not support it");
         };
     }
 
@@ -184,7 +167,7 @@ final class Handshake {
 
     private static Reply runConfig(Request.Command command) {
         if (!command.getKeyword(1).equals("GET")) {
-            return Reply.createError("ERR unknown subcommand '" + command.getText(1) + "' of CONFIG");
+            return Reply.createError("ERR unknown subcommand '" + command.getText(1) + "' of CONFIG: Shardfence supports only GET");
         }
         List<GlobPattern> patterns =
                 command.arguments().stream().skip(2).map(GlobPattern::new).toList();

@@ -1,5 +1,6 @@
 package io.shardfence.server.resp;
 
+import io.shardfence.protocol.wire.ScanKeys;
 import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
 import io.shardfence.protocol.env.Scheduler.Cancellable;
@@ -33,7 +34,10 @@ interface Keyspace {
 
     void pollServerTimes();
 
-    void scanKeys(RowCursor from, int maxKeyCount, Consumer<QueryResult> callback);
+    void scanKeys(ScanKeys scan, Consumer<QueryResult> callback);
+
+    /** See {@link ClusterClient#estimateRowCount}. */
+    void estimateRowCount(long timeoutMs, Consumer<QueryResult> callback);
 
     /** See {@link ScanCursors}. */
     long saveCursor(RowCursor cursor);
@@ -70,8 +74,13 @@ interface Keyspace {
             }
 
             @Override
-            public void scanKeys(RowCursor from, int maxKeyCount, Consumer<QueryResult> callback) {
-                client.scanKeys(from, maxKeyCount, TIMEOUT_MS, callback);
+            public void scanKeys(ScanKeys scan, Consumer<QueryResult> callback) {
+                client.scanKeys(scan, TIMEOUT_MS, callback);
+            }
+
+            @Override
+            public void estimateRowCount(long timeoutMs, Consumer<QueryResult> callback) {
+                client.estimateRowCount(timeoutMs, callback);
             }
 
             @Override

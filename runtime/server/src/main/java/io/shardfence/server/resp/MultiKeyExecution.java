@@ -1,39 +1,37 @@
 package io.shardfence.server.resp;
 
-import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
-import io.shardfence.protocol.wire.OperationKind;
-import io.shardfence.routing.KeyTransaction.Step;
+import io.shardfence.protocol.Steps;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-
 /** MGET, EXISTS or DEL, as one operation per key. A failure on any key fails the command. */
-final class MultiKeyExecution implements RowCommand {
+final class MultiKeyExecution implements Execution {
     static final int MAX_REPLY_BYTES = 64 << 20;
+    static final DataResult REPLY_TOO_LARGE = DataResult.createFailure(
+            DataResult.Status.INVALID,
+            "the values exceed the reply limit of " + MAX_REPLY_BYTES + " bytes; ask for fewer keys");
 
-    private final OperationKind kind;
-    private final List<ByteString> keys;
-    private final List<Reply> values;
+    private final RowCommand command;
+    private final List<DataResult> results;
     private int startedCount;
     private int finishedCount;
     private int matchCount;
     private long valueBytes;
     private @Nullable DataResult failure;
 
-    MultiKeyExecution(OperationKind kind, List<ByteString> keys) {
-        this.kind = kind;
-        this.keys = keys;
-        this.values = new ArrayList<>(Collections.nCopies(keys.size(), Reply.NULL));
+    MultiKeyExecution(RowCommand command) {
+        this.command = command;
+        this.results = new ArrayList<>(Collections.nCopies(command.steps().size(), REPLY_TOO_LARGE));
     }
 
     @Override
     public boolean startOperations(OperationWindow window, Consumer<Reply> onReply) {
         while (!isFullyStarted() && window.hasCapacity()) {
             int index = startedCount++;
-            window.addOperation(keys.get(index), getStep(), result -> {
+            window.addOperation(command.steps().get(index), result -> {
                 recordResult(index, result);
                 window.getMemory().bytes.addBytes(result.value().size());
                 if (isFullyStarted() && finishedCount == startedCount) {
@@ -45,26 +43,8 @@ final class MultiKeyExecution implements RowCommand {
         return isFullyStarted();
     }
 
-    @Override
-    public List<ByteString> getKeys() {
-        return keys;
-    }
-
-    @Override
-    public Step getStep() {
-        return new Step(kind, ByteString.EMPTY);
-    }
-
-    @Override
-    public Reply createReply(List<DataResult> results) {
-        for (int index = 0; index < results.size(); index++) {
-            recordResult(index, results.get(index));
-        }
-        return createReply();
-    }
-
     private boolean isFullyStarted() {
-        return startedCount == keys.size() || failure != null;
+        return startedCount == results.size() || failure != null;
     }
 
     private void recordResult(int index, DataResult result) {
@@ -76,21 +56,18 @@ final class MultiKeyExecution implements RowCommand {
         if (result.status() == DataResult.Status.UNKNOWN || (result.isFailure() && failure == null)) {
             failure = result;
         } else if (valueBytes > MAX_REPLY_BYTES) {
-            String reason = "the values exceed the reply limit of " + MAX_REPLY_BYTES + " bytes; ask for fewer keys";
-            failure = new DataResult(DataResult.Status.INVALID, ByteString.EMPTY, reason);
+            failure = REPLY_TOO_LARGE;
         } else {
-            values.set(index, DataCommands.createValueReply(result));
+            results.set(index, result);
         }
     }
 
     private Reply createReply() {
         if (failure == null) {
-            return kind == OperationKind.OPERATION_KIND_GET
-                    ? Reply.createArray(values)
-                    : Reply.createInteger(matchCount);
-        } else if (kind == OperationKind.OPERATION_KIND_DELETE && matchCount > 0) {
+            return command.createReply(results);
+        } else if (Steps.isWrite(command.steps().get(0)) && matchCount > 0) {
             // Any other error would promise that nothing was deleted.
-            return Reply.createError("UNKNOWN at least " + matchCount + " of " + keys.size() + " keys were deleted: "
+            return Reply.createError("UNKNOWN at least " + matchCount + " of " + results.size() + " keys were deleted: "
                     + failure.reason());
         }
         return Reply.createError(failure);

@@ -1,5 +1,10 @@
 package io.shardfence.server.resp;
 
+import io.shardfence.protocol.wire.Step;
+import io.shardfence.protocol.Steps;
+import io.shardfence.routing.KeyQueues;
+import io.shardfence.routing.TagTransaction;
+import java.util.stream.Stream;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.shardfence.client.DataResult;
@@ -8,8 +13,6 @@ import io.shardfence.protocol.Transactions;
 import io.shardfence.protocol.env.Scheduler.Cancellable;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.routing.Caller;
-import io.shardfence.routing.KeyTransaction;
-import io.shardfence.routing.KeyTransaction.Step;
 import io.shardfence.transport.MemoryBudget;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -55,8 +58,7 @@ final class OperationWindow {
     private final Caller caller;
     private final ConnectionMemory memory;
     private final Runnable onProgress;
-    /** The keys that have an unfinished operation. */
-    private final Map<ByteString, KeyQueue> keyQueues = new HashMap<>();
+    private final KeyQueues<QueuedOperation> keyQueues = new KeyQueues<>(this::releaseOperation);
     /** The operations that wait only for memory. The oldest goes first, because later replies wait for its own. */
     private final PriorityQueue<QueuedOperation> ready =
             new PriorityQueue<>(Comparator.comparingLong(operation -> operation.index));
@@ -108,27 +110,38 @@ final class OperationWindow {
     }
 
     /** {@code callback} may run within the call. */
-    void addOperation(ByteString key, Step step, Consumer<DataResult> callback) {
-        KeyTransaction work = new KeyTransaction(key, List.of(step), null);
-        if (step.isWrite() && step.returnsValue()) {
-            addTransaction(
-                    work, result -> callback.accept(work.getStepResults(result).get(0)));
-        } else {
-            queueOperation(step.kind(), work, callback);
-        }
+    void addOperation(Step step, Consumer<DataResult> callback) {
+        TagTransaction work = new TagTransaction(List.of(step));
+        OperationKind kind = Steps.isWrite(step) && Steps.needsValue(step) ? OperationKind.OPERATION_KIND_TRANSACTION : step.getKind();
+        QueuedOperation operation = new QueuedOperation(kind, work, work.listKeys(), callback);
+        operation.isSingleStep = true;
+        operation.isMergeable = true;
+        queueOperation(operation);
     }
 
     /** As {@link #addOperation}. {@code callback} gets the result of the whole transaction. */
-    void addTransaction(KeyTransaction transaction, Consumer<DataResult> callback) {
-        queueOperation(OperationKind.OPERATION_KIND_TRANSACTION, transaction, callback);
+    void addTransaction(TagTransaction transaction, Consumer<DataResult> callback) {
+        queueOperation(new QueuedOperation(transaction.getKind(), transaction, transaction.listKeys(), callback));
     }
 
-    private void queueOperation(OperationKind kind, KeyTransaction work, Consumer<DataResult> callback) {
-        KeyQueue queue = keyQueues.computeIfAbsent(work.key(), KeyQueue::new);
+    /** Runs one WATCH after the earlier operations of all {@code keys}, which share a position. */
+    void addWatch(List<ByteString> keys, Consumer<DataResult> callback) {
+        Step step = Steps.createStep(OperationKind.OPERATION_KIND_WATCH, keys.get(0));
+        queueOperation(new QueuedOperation(step.getKind(), new TagTransaction(List.of(step)), keys, callback));
+    }
+
+    private void queueOperation(QueuedOperation operation) {
         operationCount++;
-        queue.waiting.add(new QueuedOperation(queue, kind, work, callback));
-        queue.releaseOperations();
+        keyQueues.addOperation(operation);
         startReadyOperations();
+    }
+
+    /** Runs a part of an operation that already holds the keys. */
+    private void addPart(OperationKind kind, TagTransaction work, Consumer<DataResult> callback) {
+        QueuedOperation part = new QueuedOperation(kind, work, List.of(), callback);
+        part.index = Long.MIN_VALUE;
+        operationCount++;
+        ready.add(part);
     }
 
     void startReadyOperations() {
@@ -160,84 +173,74 @@ final class OperationWindow {
         cancelWrites();
     }
 
-    /** Releases one operation or merged transaction at a time, or any number of unconditional SETs, which the keyspace keeps in order. */
-    private final class KeyQueue {
-        private final ByteString key;
-        private final ArrayDeque<QueuedOperation> waiting = new ArrayDeque<>(1);
-        private int releasedCount;
-        private boolean releasedSets;
-
-        KeyQueue(ByteString key) {
-            this.key = key;
-        }
-
-        void releaseOperations() {
-            while (!waiting.isEmpty()
-                    && (releasedCount == 0 || (releasedSets && waiting.element().isSet()))) {
-                QueuedOperation operation = shouldMerge() ? mergeOperations() : waiting.remove();
-                releasedCount++;
-                releasedSets = operation.isSet();
-                ready.add(operation);
-            }
-        }
-
-        /**
-         * Behind a backlog each write of a contended key needs a proof of the connection, so a stream that is released one
-         * operation at a time would fall behind. A leading read goes alone, because a retry can lose a transaction's value.
-         * Unconditional SETs need no merging, since they run concurrently.
-         */
-        private boolean shouldMerge() {
-            return releasedCount == 0
-                    && caller.isProvisionallyAbandoned()
-                    && waiting.size() > 1
-                    && waiting.element().isWrite()
-                    && waiting.element().isMergeable()
-                    && !waiting.stream().takeWhile(QueuedOperation::isMergeable).allMatch(QueuedOperation::isSet);
-        }
-
-        /** Replaces the first waiting operations with one transaction, which needs one proof. */
-        private QueuedOperation mergeOperations() {
-            List<QueuedOperation> members = new ArrayList<>();
-            List<Step> steps = new ArrayList<>();
-            int maxValueBytes = recentValueBytes;
-            long replyBytes = 0;
-            while (!waiting.isEmpty() && waiting.element().isMergeable() && replyBytes < MAX_EXPECTED_BYTES) {
-                members.add(waiting.element());
-                Step step = waiting.remove().work.steps().get(0);
-                steps.add(step);
-                maxValueBytes = Math.max(maxValueBytes, step.value().size());
-                replyBytes += step.returnsValue() ? maxValueBytes : 0;
-            }
-            KeyTransaction transaction = new KeyTransaction(key, steps, null);
-            QueuedOperation merged =
-                    new QueuedOperation(this, OperationKind.OPERATION_KIND_TRANSACTION, transaction, result -> {
-                        operationCount -= members.size() - 1;
-                        List<DataResult> results = transaction.getStepResults(result);
-                        for (int index = 0; index < members.size(); index++) {
-                            members.get(index).callback.accept(results.get(index));
-                        }
-                    });
-            merged.index = members.get(0).index;
-            merged.arrivalSeconds = members.get(0).arrivalSeconds;
-            return merged;
-        }
-
-        void onOperationFinished() {
-            releasedCount--;
-            releaseOperations();
-            if (releasedCount == 0) {
-                keyQueues.remove(key);
-            }
-        }
+    private void releaseOperation(QueuedOperation operation) {
+        ready.add(shouldMerge(operation) ? mergeOperations(operation) : operation);
     }
 
-    private final class QueuedOperation {
+    /**
+     * Operations of one key that are released one at a time each wait for a commit. Behind a backlog each also needs a proof of
+     * the connection, so the stream would fall behind. Without one, only an operation that is a transaction anyway takes its
+     * successors along. A leading read needs no log entry, and unconditional SETs run concurrently.
+     */
+    private boolean shouldMerge(QueuedOperation first) {
+        ByteString key = first.work.getFirstKey();
+        return (caller.isProvisionallyAbandoned() || first.kind == OperationKind.OPERATION_KIND_TRANSACTION)
+                && first.isWrite()
+                && first.isMergeable
+                && keyQueues.hasOneHolder(key)
+                && keyQueues.listWaiting(key)
+                        .takeWhile(next -> next.isMergeable)
+                        .anyMatch(next -> !first.isSet() || !next.isSet());
+    }
+
+    /** Replaces {@code first} and the operations that wait behind it with one transaction. */
+    private QueuedOperation mergeOperations(QueuedOperation first) {
+        ByteString key = first.work.getFirstKey();
+        List<QueuedOperation> members = new ArrayList<>();
+        int maxValueBytes = recentValueBytes;
+        long requestBytes = 0;
+        long replyBytes = 0;
+        for (var iterator = Stream.concat(Stream.of(first), keyQueues.listWaiting(key)).iterator();
+                iterator.hasNext() && members.size() < Limits.MAX_STEP_COUNT && requestBytes < Limits.MAX_VALUE_BYTES; ) {
+            QueuedOperation member = iterator.next();
+            Step step = member.isMergeable ? member.work.steps().get(0) : null;
+            replyBytes += step != null && step.getReturnsValue() ? maxValueBytes : 0;
+            if (step == null || (member != first && replyBytes > Limits.MAX_VALUE_BYTES)) {
+                break;
+            }
+            members.add(member);
+            maxValueBytes = Math.max(maxValueBytes, step.getValue().size());
+            requestBytes += step.getSerializedSize();
+        }
+        keyQueues.absorbWaiting(key, members.size() - 1);
+        TagTransaction transaction = new TagTransaction(
+                members.stream().map(member -> member.work.steps().get(0)).toList());
+        QueuedOperation merged = new QueuedOperation(OperationKind.OPERATION_KIND_TRANSACTION, transaction, List.of(key), result -> {
+            operationCount -= members.size() - 1;
+            List<DataResult> results = transaction.getStepResults(result);
+            for (int index = 0; index < members.size(); index++) {
+                members.get(index).callback.accept(results.get(index));
+            }
+        });
+        merged.members = members;
+        merged.index = first.index;
+        merged.arrivalSeconds = first.arrivalSeconds;
+        return merged;
+    }
+
+    private final class QueuedOperation extends KeyQueues.Member {
         private long index = nextIndex++;
         private long arrivalSeconds = outageClock.getCommandArrivalSeconds();
-        private final KeyQueue queue;
         private final OperationKind kind;
-        private final KeyTransaction work;
+        private final TagTransaction work;
         private final Consumer<DataResult> callback;
+        /** Whether {@link #callback} takes the result of the only step, and not that of a transaction. */
+        private boolean isSingleStep;
+
+        private boolean isMergeable;
+        /** The operations that this one has replaced. */
+        private List<QueuedOperation> members = List.of();
+
         private int minReservationBytes;
         private int reservedBytes;
         private int transferBytes;
@@ -245,22 +248,17 @@ final class OperationWindow {
         /** Null until a write has started. A repeat with a larger reservation keeps it, because the client's timeout runs on. */
         private @Nullable Long writeDeadlineNs;
 
-        QueuedOperation(KeyQueue queue, OperationKind kind, KeyTransaction work, Consumer<DataResult> callback) {
-            this.queue = queue;
+        QueuedOperation(OperationKind kind, TagTransaction work, List<ByteString> keys, Consumer<DataResult> callback) {
+            super(kind, keys);
             this.kind = kind;
             this.work = work;
             this.callback = callback;
-            // An attempt that lacks reply space counts as a write of its key, so a repeat would fail its own watch.
-            this.minReservationBytes = work.watch() == null ? MIN_READ_RESERVATION_BYTES : Limits.MAX_VALUE_BYTES;
+            // An attempt that lacks reply space counts as a write of its keys, so a repeat would fail its own watch.
+            this.minReservationBytes = work.watches().isEmpty() ? MIN_READ_RESERVATION_BYTES : Integer.MAX_VALUE;
         }
 
         boolean isWrite() {
             return !Transactions.isRead(kind);
-        }
-
-        /** Only EXEC has several steps, and it has a watch. */
-        boolean isMergeable() {
-            return work.watch() == null && kind != OperationKind.OPERATION_KIND_WATCH;
         }
 
         boolean isSet() {
@@ -275,14 +273,14 @@ final class OperationWindow {
 
         /** The bytes of a write were reserved when it was parsed. */
         boolean reserveMemory() {
-            if (work.needsPreviousValue() && reservedBytes == 0) {
-                int byteCount = Math.min(Limits.MAX_VALUE_BYTES, Math.max(minReservationBytes, 2 * recentValueBytes));
+            if (reservedBytes == 0 && work.returnsValue()) {
+                int byteCount = Math.min(Transactions.getMaxResultBytes(kind), Math.max(minReservationBytes, 2 * recentValueBytes));
                 if (!memory.reserveBytes(byteCount)) {
                     return false;
                 }
                 reservedBytes = byteCount;
             }
-            int valueBytes = reservedBytes + work.getMaxValueBytes();
+            int valueBytes = reservedBytes + work.getValueBytes();
             if (valueBytes > MemoryBudget.GUARANTEED_BYTES) {
                 if (!memory.reserveTransfer(valueBytes)) {
                     return false;
@@ -295,14 +293,12 @@ final class OperationWindow {
         void startOperation() {
             memory.runningOperationCount++;
             startNs = outageClock.getRunningNs();
-            ByteString value = kind == OperationKind.OPERATION_KIND_TRANSACTION
-                    ? work.encodeValue()
-                    : work.steps().get(0).value();
+            ByteString value = Transactions.isTransaction(kind) ? work.encodeValue() : work.steps().get(0).getValue();
             // A watch is a proof of its own, so the state of the connection does not matter.
-            Caller origin = work.watch() == null ? caller : new Caller();
+            Caller origin = work.isFullyWatched() ? new Caller() : caller;
             long timeoutMs = getTimeoutMs();
             Cancellable running =
-                    keyspace.execute(origin, kind, queue.key, value, reservedBytes, timeoutMs, this::onResult);
+                    keyspace.execute(origin, kind, work.getFirstKey(), value, reservedBytes, timeoutMs, this::onResult);
             if (isWrite()) {
                 writeDeadlineNs = outageClock.getNowNs() + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
                 runningWrites.put(this, running);
@@ -311,8 +307,8 @@ final class OperationWindow {
 
         void finishOperation(DataResult result) {
             operationCount--;
-            queue.onOperationFinished();
-            callback.accept(result);
+            keyQueues.finishOperation(this);
+            callback.accept(isSingleStep && Transactions.isTransaction(kind) ? work.getStepResults(result).get(0) : result);
             releaseMemory();
         }
 
@@ -324,8 +320,17 @@ final class OperationWindow {
                 minReservationBytes = READ_RESERVATION_GROWTH * reservedBytes;
                 releaseMemory();
                 ready.add(this);
+            } else if (result.equals(TagTransaction.RESULT_TOO_LARGE) && !members.isEmpty()) {
+                releaseMemory();
+                members.forEach(member -> member.isMergeable = false);
+                keyQueues.restoreWaiting(work.getFirstKey(), members.subList(1, members.size()));
+                members.get(0).writeDeadlineNs = writeDeadlineNs;
+                ready.add(members.get(0));
+            } else if (result.equals(TagTransaction.RESULT_TOO_LARGE) && !isWrite() && holdsKeys()) {
+                releaseMemory();
+                new LargeRead(work.steps(), memory, OperationWindow.this::addPart, this::finishOperation).start();
             } else {
-                if (result.isFailure() && !result.equals(KeyTransaction.WATCH_FAILED)) {
+                if (result.isFailure() && !result.equals(TagTransaction.WATCH_FAILED) && !result.equals(TagTransaction.RESULT_TOO_LARGE)) {
                     outageClock.recordFailure(startNs);
                 }
                 recentValueBytes = Math.max(valueBytes, recentValueBytes - recentValueBytes / 16);

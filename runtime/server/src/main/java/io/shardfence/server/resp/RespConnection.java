@@ -106,7 +106,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         this.memory = new ConnectionMemory(router, turnTrigger, this::abortConnection);
         this.history = new InputHistory(router.monitor());
         this.transaction = new TransactionCommands(history, memory);
-        this.dispatcher = new CommandDispatcher(router.keyspace(), handshake, transaction);
+        this.dispatcher = new CommandDispatcher(router, handshake, transaction);
         this.parser = new RequestParser(memory);
         this.outageClock = new OutageClock(router.monitor());
         this.window = new OperationWindow(router.keyspace(), caller, outageClock, memory, turnTrigger);

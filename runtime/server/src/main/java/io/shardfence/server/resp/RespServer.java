@@ -54,6 +54,7 @@ public final class RespServer {
             @Nullable String password) {
         this.router = new RouterContext(
                 keyspace,
+                new ServerInfo(keyspace),
                 new LoopMonitor(executor),
                 new TurnQueue(executor),
                 budget,
@@ -99,6 +100,7 @@ public final class RespServer {
         RespConnection connection =
                 new RespConnection(channel, router, new Handshake(password, nextConnectionId++), abandonment);
         connections.add(connection);
+        router.info().recordConnection(channel);
         recentConnections.add(connection);
         router.keyspace().refreshServerTimes();
         channel.pipeline().addLast(connection);

@@ -12,6 +12,7 @@ import java.util.function.Function;
  */
 record RouterContext(
         Keyspace keyspace,
+        ServerInfo info,
         LoopMonitor monitor,
         TurnQueue turns,
         MemoryBudget memoryBudget,

@@ -1,5 +1,8 @@
 package io.shardfence.server.resp;
 
+import io.shardfence.protocol.Positions;
+import io.shardfence.protocol.wire.ScanKeys;
+import java.util.Set;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.wire.ResultCode;
@@ -13,7 +16,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** SCAN. See {@link ScannedKeys} for its cursor. */
-final class ScanExecution implements Execution {
+final class ScanExecution extends QueryExecution {
     /** Redis's default is 10, but here each call costs a quorum read. */
     private static final int DEFAULT_KEY_COUNT = 250;
 
@@ -27,27 +30,34 @@ final class ScanExecution implements Execution {
     /** Limits the keys of a page, so that matching a costly pattern takes milliseconds. */
     private static final int MAX_PAGE_MATCH_COST = 8_192;
 
+    /** The types of Redis that no row has. */
+    private static final Set<String> OTHER_TYPES = Set.of("LIST", "SET", "ZSET", "HASH", "STREAM");
+
     private final Keyspace keyspace;
     private final int keyCount;
     private final GlobPattern pattern;
+    /** The first row that can match, if the pattern begins with a whole {@code {tag}}. Only that position is then visited. */
+    private final @Nullable RowCursor tagStart;
+
     private final long cursor;
     private final ScannedKeys keys = new ScannedKeys();
     /** Null until the handle of the cursor is resolved. */
     private @Nullable RowCursor nextRow;
 
     private long firstBucket;
-    private @Nullable QueryResult fetchedPage;
-    private boolean fetching;
     private boolean memoryShort;
     private int scannedCount;
     private int pageCount;
-    private long heldBytes;
 
     private ScanExecution(Keyspace keyspace, long cursor, int keyCount, GlobPattern pattern) {
         this.keyspace = keyspace;
         this.keyCount = keyCount;
         this.pattern = pattern;
         this.cursor = cursor;
+        ByteString prefix = pattern.getLiteralPrefix();
+        tagStart = Positions.findTag(prefix).isEmpty()
+                ? null
+                : RowCursor.newBuilder().setPosition(Positions.hashKey(prefix)).setKey(prefix).build();
         if (!ScannedKeys.hasHandle(cursor)) {
             setFirstRow(RowCursor.newBuilder()
                     .setPosition(ScannedKeys.getFirstPosition(cursor))
@@ -64,6 +74,7 @@ final class ScanExecution implements Execution {
             return Execution.createError("ERR invalid cursor '" + command.getText(1) + "'");
         }
         long keyCount = DEFAULT_KEY_COUNT;
+        boolean selectsOtherType = false;
         ByteString pattern = ByteString.copyFromUtf8("*");
         for (int index = 2; index < command.getArgumentCount(); index += 2) {
             String option = command.getKeyword(index);
@@ -71,52 +82,53 @@ final class ScanExecution implements Execution {
                 keyCount = parseNumber(command.getText(index + 1));
             } else if (option.equals("MATCH")) {
                 pattern = command.arguments().get(index + 1);
-            } else if (!option.equals("TYPE") || !command.getKeyword(index + 1).equals("STRING")) {
-                return Execution.createError("ERR syntax error: SCAN supports only MATCH, COUNT and TYPE string");
+            } else if (!option.equals("TYPE")) {
+                return Execution.createError("ERR syntax error: SCAN supports only MATCH, COUNT and TYPE");
+            } else if (OTHER_TYPES.contains(command.getKeyword(index + 1))) {
+                selectsOtherType = true;
+            } else if (!command.getKeyword(index + 1).equals("STRING")) {
+                return Execution.createError("ERR unknown type name '" + command.getText(index + 1) + "'");
             }
         }
         if (keyCount < 1) {
-            return Execution.createError("ERR COUNT must be a positive integer");
+            return Execution.createError("ERR syntax error: COUNT must be a positive integer");
         } else if (pattern.size() > GlobPattern.MAX_BYTES) {
             return Execution.createError(
                     "ERR pattern of " + pattern.size() + " bytes exceeds the limit of " + GlobPattern.MAX_BYTES);
+        } else if (selectsOtherType) {
+            return Execution.createImmediate(new ScannedKeys().createReplyBefore(ScannedKeys.BUCKET_COUNT));
         }
         return new ScanExecution(keyspace, cursor, (int) Math.min(MAX_KEY_COUNT, keyCount), new GlobPattern(pattern));
     }
 
-    /** A scan reads every key, so it waits for the connection's earlier operations, and later ones wait for it. */
     @Override
-    public boolean startOperations(OperationWindow window, Consumer<Reply> onReply) {
-        if (fetching || !window.isEmpty()) {
-            return false;
-        }
-        ConnectionMemory memory = window.getMemory();
-        Reply reply = window.isClosed() ? Reply.NULL : fetchedPage == null ? null : addPage(fetchedPage);
-        fetchedPage = null;
+    @Nullable
+    Reply advanceQuery(OperationWindow window, @Nullable QueryResult result) {
+        Reply reply = result == null ? null : addPage(result);
         if (reply != null) {
-            onReply.accept(reply);
+            return reply;
         }
-        long keptBytes = reply == null ? keys.getMemoryBytes() : 0;
-        memory.bytes.addBytes(keptBytes - heldBytes);
-        heldBytes = keptBytes;
-        if (reply == null && nextRow == null) {
+        setHeldBytes(window, keys.getMemoryBytes());
+        if (nextRow == null) {
             keyspace.findCursor(ScannedKeys.getHandle(cursor), beginFetch(window));
-        } else if (reply == null) {
-            fetchPage(window, Objects.requireNonNull(nextRow));
+        } else if (tagStart != null && nextRow.getPosition() != tagStart.getPosition()) {
+            return keys.createReplyBefore(ScannedKeys.BUCKET_COUNT);
+        } else {
+            fetchPage(window, nextRow);
         }
-        return reply != null;
+        return null;
     }
 
     private void setFirstRow(RowCursor row) {
-        nextRow = row;
-        firstBucket = ScannedKeys.getBucket(row.getPosition());
+        nextRow = tagStart != null && Long.compareUnsigned(row.getPosition(), tagStart.getPosition()) < 0 ? tagStart : row;
+        firstBucket = ScannedKeys.getBucket(nextRow.getPosition());
     }
 
     private void fetchPage(OperationWindow window, RowCursor from) {
         // A page that only finishes a bucket grows with the bucket, so a large tag needs few round trips.
         int pageKeyCount = Math.min(
                 Math.min(MAX_KEY_COUNT, MAX_PAGE_MATCH_COST / pattern.getCostPerByte()),
-                hasEnoughKeys() ? scannedCount + 1 : keyCount - scannedCount);
+                tagStart != null && !memoryShort ? MAX_KEY_COUNT - scannedCount : hasEnoughKeys() ? scannedCount + 1 : keyCount - scannedCount);
         ConnectionMemory memory = window.getMemory();
         boolean isReserved = memory.bytes.tryReserveBytes((long) pageKeyCount * Limits.MAX_KEY_BYTES);
         if (!isReserved && !memoryShort) {
@@ -125,23 +137,24 @@ final class ScanExecution implements Execution {
         }
         int pageBytes = pageKeyCount * Limits.MAX_KEY_BYTES;
         if (isReserved || memory.reserveBytes(pageBytes)) {
-            heldBytes += pageBytes;
+            recordReservation(pageBytes);
             pageCount++;
-            keyspace.scanKeys(from, pageKeyCount, beginFetch(window));
+            ScanKeys.Builder scan = ScanKeys.newBuilder().setFrom(from).setMaxKeyCount(pageKeyCount);
+            if (tagStart != null) {
+                scan.setEndKey(getPrefixEnd(tagStart.getKey()));
+            }
+            keyspace.scanKeys(scan.build(), beginFetch(window));
         }
     }
 
-    private Consumer<QueryResult> beginFetch(OperationWindow window) {
-        fetching = true;
-        long startNs = window.getOutageClock().getRunningNs();
-        return result -> {
-            if (!result.isOk()) {
-                window.getOutageClock().recordFailure(startNs);
-            }
-            fetching = false;
-            fetchedPage = result;
-            window.requestTurn();
-        };
+    /** Returns the lowest key above all that begin with {@code prefix}, which has a byte below 0xff. */
+    private static ByteString getPrefixEnd(ByteString prefix) {
+        byte[] bytes = prefix.toByteArray();
+        int length = bytes.length;
+        while (++bytes[length - 1] == 0) {
+            length--;
+        }
+        return ByteString.copyFrom(bytes, 0, length);
     }
 
     private boolean hasEnoughKeys() {
@@ -154,7 +167,7 @@ final class ScanExecution implements Execution {
             return Reply.createError("ERR cursor expired: the router that returned " + cursor
                     + " has restarted or forgotten it; scan again from 0");
         } else if (!result.isOk()) {
-            return Reply.createError("UNAVAILABLE " + result.reason());
+            return createFailureReply(result);
         }
         ShardQueryReply page = result.reply();
         if (nextRow == null) {

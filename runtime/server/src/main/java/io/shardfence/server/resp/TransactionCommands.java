@@ -1,11 +1,16 @@
 package io.shardfence.server.resp;
 
+import io.shardfence.protocol.wire.Step;
+import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.wire.KeyWatch;
+import io.shardfence.routing.TagTransaction;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
 import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.wire.OperationKind;
-import io.shardfence.routing.KeyTransaction;
-import io.shardfence.routing.KeyTransaction.Step;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -19,10 +24,10 @@ import org.jspecify.annotations.Nullable;
  * so that cannot run either. See journal/decisions/watch.md.
  */
 final class TransactionCommands {
-    /** Keeps the reply within the limit of an MGET. */
-    static final int MAX_STEP_COUNT = 64;
-
     static final int MAX_QUEUED_BYTES = 4 << 20;
+
+    /** What the objects of a step or a watched key take on the heap. */
+    private static final int STEP_OVERHEAD_BYTES = 128;
 
     private static final String ABORT_PREFIX = "EXECABORT Transaction discarded because of";
     private static final Execution OK = Execution.createImmediate(Reply.OK);
@@ -34,26 +39,26 @@ final class TransactionCommands {
     /** Null outside MULTI. */
     private @Nullable Queue queue;
 
+    /** The keys of all WATCH commands since the last reset. */
     private static final class Watch {
-        final ByteString key;
-        /** Null until the shard has answered. */
-        @Nullable
-        ByteString time;
+        final long position;
+        /** A key has null until its shard has answered. */
+        final Map<ByteString, @Nullable KeyWatch> keys = new LinkedHashMap<>();
 
-        /** How much input had arrived when the reply was sent. */
-        long replyInputOffset = Long.MAX_VALUE;
-        /** A later WATCH was refused, so EXEC would not check all that its client has asked for. */
+        long byteCount;
+        int unsentReplyCount;
+        /** How much input had arrived when the latest reply was sent. */
+        long replyInputOffset;
+        /** A later WATCH was refused or has failed, so EXEC would not check all that its client has asked for. */
         boolean isIncomplete;
 
-        Watch(ByteString key) {
-            this.key = key;
+        Watch(long position) {
+            this.position = position;
         }
     }
 
     private static final class Queue {
-        /** Each is a {@link RowCommand} or an {@link Execution.Immediate}. */
-        final List<Execution> commands = new ArrayList<>();
-
+        final List<ParsedCommand> commands = new ArrayList<>();
         final List<Step> steps = new ArrayList<>();
         long byteCount;
         boolean hasError;
@@ -69,20 +74,27 @@ final class TransactionCommands {
     }
 
     Execution parseWatch(Request.Command command) {
-        Execution parsed = DataCommands.parseMultiKey(OperationKind.OPERATION_KIND_WATCH, command);
+        ParsedCommand parsed = DataCommands.parseWatch(command);
         if (!(parsed instanceof RowCommand rows)) {
-            return refuseWatch(parsed);
+            return refuseWatch(parsed.createExecution());
         }
-        ByteString key = watch == null ? rows.getKeys().get(0) : watch.key;
-        Execution refusal = checkKeys(key, rows.getKeys());
-        if (refusal != null) {
-            return refuseWatch(refusal);
+        Watch extended = watch != null ? watch : new Watch(Positions.hashKey(rows.steps().get(0).getKey()));
+        List<ByteString> newKeys = rows.steps().stream()
+                .map(Step::getKey)
+                .distinct()
+                .filter(key -> !extended.keys.containsKey(key))
+                .toList();
+        if (!rows.hasPosition(extended.position)) {
+            return refuseWatch(Execution.createImmediate(DataCommands.CROSS_SLOT));
+        } else if (extended.keys.size() + newKeys.size() > Limits.MAX_STEP_COUNT) {
+            return refuseWatch(Execution.createError("ERR a connection watches at most " + Limits.MAX_STEP_COUNT + " keys"));
         }
-        return watch == null ? startWatch(key) : OK;
+        watch = extended;
+        return newKeys.isEmpty() ? OK : startWatch(extended, newKeys);
     }
 
     Execution runUnwatch() {
-        watch = null;
+        clearWatch();
         return OK;
     }
 
@@ -100,27 +112,24 @@ final class TransactionCommands {
         return OK;
     }
 
-    /** Queues {@code parsed}, which is a {@link RowCommand} or has its reply already. An error aborts the transaction. */
-    Execution queueCommand(Request.Command command, Execution parsed) {
+    /** An error aborts the transaction. */
+    Execution queueCommand(Request.Command command, ParsedCommand parsed) {
         if (parsed instanceof Execution.Immediate immediate && Reply.isError(immediate.reply())) {
-            return refuseCommand(parsed);
+            return refuseCommand(immediate);
         } else if (queue == null || queue.hasError || watch == null) {
             // EXEC will fail, so nothing is kept.
             return QUEUED;
         }
-        List<ByteString> keys = parsed instanceof RowCommand rows ? rows.getKeys() : List.of();
-        Execution refusal = checkKeys(watch.key, keys);
-        int byteCount = command.arguments().stream().mapToInt(ByteString::size).sum();
-        if (refusal != null) {
-            return refuseCommand(refusal);
-        } else if (Math.max(queue.commands.size() + 1, queue.steps.size() + keys.size()) > MAX_STEP_COUNT
+        List<Step> steps = parsed instanceof RowCommand rows ? rows.steps() : List.of();
+        int byteCount = command.arguments().stream().mapToInt(ByteString::size).sum() + steps.size() * STEP_OVERHEAD_BYTES;
+        if (parsed instanceof RowCommand rows && !rows.hasPosition(watch.position)) {
+            return refuseCommand(Execution.createImmediate(DataCommands.CROSS_SLOT));
+        } else if (Math.max(queue.commands.size() + 1, queue.steps.size() + steps.size()) > Limits.MAX_STEP_COUNT
                 || queue.byteCount + byteCount > MAX_QUEUED_BYTES) {
-            return refuseCommand(Execution.createError("ERR a transaction has at most " + MAX_STEP_COUNT
+            return refuseCommand(Execution.createError("ERR a transaction has at most " + Limits.MAX_STEP_COUNT
                     + " commands, key arguments and " + MAX_QUEUED_BYTES + " bytes"));
         }
-        if (parsed instanceof RowCommand rows) {
-            queue.steps.addAll(Collections.nCopies(keys.size(), rows.getStep()));
-        }
+        queue.steps.addAll(steps);
         queue.commands.add(parsed);
         queue.byteCount += byteCount;
         memory.bytes.addBytes(byteCount);
@@ -148,12 +157,12 @@ final class TransactionCommands {
         if (ended.hasError || (endedWatch != null && endedWatch.isIncomplete)) {
             return Execution.createError(ABORT_PREFIX + " previous errors.");
         } else if (endedWatch == null
-                || endedWatch.time == null
+                || endedWatch.unsentReplyCount > 0
                 || input.getCommandEndOffset() <= endedWatch.replyInputOffset) {
             return Execution.createError(ABORT_PREFIX + ": EXEC must follow the reply to a WATCH on this connection,"
-                    + " or a client that reconnects could run it twice; send other pipelines without MULTI");
+                    + " or a client that reconnects could run it twice; use MSET to write the keys of a {tag} together, and send other pipelines without MULTI");
         }
-        KeyTransaction transaction = new KeyTransaction(endedWatch.key, ended.steps, endedWatch.time);
+        TagTransaction transaction = new TagTransaction(ended.steps, endedWatch.keys.values().stream().map(Objects::requireNonNull).toList());
         memory.bytes.addBytes(ended.byteCount);
         return (window, onReply) -> {
             window.addTransaction(transaction, result -> {
@@ -170,22 +179,39 @@ final class TransactionCommands {
             memory.bytes.addBytes(-queue.byteCount);
         }
         queue = null;
+        clearWatch();
+    }
+
+    private void clearWatch() {
+        if (watch != null) {
+            memory.bytes.addBytes(-watch.byteCount);
+        }
         watch = null;
     }
 
-    private Execution startWatch(ByteString key) {
-        Watch started = new Watch(key);
-        watch = started;
+    /** A watch's time holds for every key of its shard, so one operation serves all of {@code keys}. */
+    private Execution startWatch(Watch extended, List<ByteString> keys) {
+        boolean isFirst = extended.keys.isEmpty();
+        int byteCount = keys.stream().mapToInt(key -> key.size() + STEP_OVERHEAD_BYTES).sum();
+        keys.forEach(key -> extended.keys.put(key, null));
+        extended.unsentReplyCount++;
+        extended.byteCount += byteCount;
+        memory.bytes.addBytes(byteCount);
         return (window, onReply) -> {
-            window.addOperation(key, new Step(OperationKind.OPERATION_KIND_WATCH, ByteString.EMPTY), result -> {
+            window.addWatch(keys, result -> {
                 if (result.isFailure()) {
-                    watch = watch == started ? null : watch;
+                    extended.isIncomplete = true;
+                    if (isFirst && watch == extended && extended.keys.size() == keys.size()) {
+                        clearWatch();
+                    }
                     onReply.accept(Reply.createError(result));
-                } else {
-                    started.time = result.value();
-                    onReply.accept(
-                            new Reply.Observed(Reply.OK, () -> started.replyInputOffset = input.getReadOffset()));
+                    return;
                 }
+                keys.forEach(key -> extended.keys.put(key, TagTransaction.createWatch(key, result)));
+                onReply.accept(new Reply.Observed(Reply.OK, () -> {
+                    extended.unsentReplyCount--;
+                    extended.replyInputOffset = input.getReadOffset();
+                }));
             });
             return true;
         };
@@ -198,20 +224,8 @@ final class TransactionCommands {
         return error;
     }
 
-    /** Returns an error unless all of {@code keys} are {@code watchedKey}. */
-    private static @Nullable Execution checkKeys(ByteString watchedKey, List<ByteString> keys) {
-        if (keys.stream().allMatch(watchedKey::equals)) {
-            return null;
-        }
-        long position = Positions.hashKey(watchedKey);
-        return Execution.createError(
-                keys.stream().allMatch(key -> Positions.hashKey(key) == position)
-                        ? "ERR a transaction can use only the one key that it watches, even within a {tag}"
-                        : "CROSSSLOT a transaction can use only the one key that it watches");
-    }
-
-    private static Reply createExecReply(Queue ended, KeyTransaction transaction, DataResult result) {
-        if (result.equals(KeyTransaction.WATCH_FAILED)) {
+    private static Reply createExecReply(Queue ended, TagTransaction transaction, DataResult result) {
+        if (result.equals(TagTransaction.WATCH_FAILED)) {
             return Reply.NULL_ARRAY;
         } else if (result.isFailure()) {
             return Reply.createError(result);
@@ -219,9 +233,9 @@ final class TransactionCommands {
         List<DataResult> results = transaction.getStepResults(result);
         List<Reply> replies = new ArrayList<>();
         int stepIndex = 0;
-        for (Execution command : ended.commands) {
+        for (ParsedCommand command : ended.commands) {
             if (command instanceof RowCommand rows) {
-                int endIndex = stepIndex + rows.getKeys().size();
+                int endIndex = stepIndex + rows.steps().size();
                 replies.add(rows.createReply(results.subList(stepIndex, endIndex)));
                 stepIndex = endIndex;
             } else {

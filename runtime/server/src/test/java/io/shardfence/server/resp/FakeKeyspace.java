@@ -1,5 +1,11 @@
 package io.shardfence.server.resp;
 
+import io.shardfence.protocol.RowChecksums;
+import io.shardfence.protocol.TransactionRun;
+import io.shardfence.protocol.wire.Operation;
+import io.shardfence.protocol.wire.ScanKeys;
+import io.shardfence.routing.TagTransaction;
+import java.util.NavigableMap;
 import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
 import io.shardfence.client.DataResult.Status;
@@ -13,7 +19,6 @@ import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.ShardQueryReply;
 import io.shardfence.protocol.wire.Transaction;
 import io.shardfence.routing.Caller;
-import io.shardfence.routing.KeyTransaction;
 import io.shardfence.routing.QueryResult;
 import io.shardfence.routing.ScanCursors;
 import java.nio.ByteBuffer;
@@ -40,9 +45,11 @@ final class FakeKeyspace implements Keyspace {
     final Set<String> contendedKeys = new HashSet<>();
 
     boolean failsScans;
+    int maxPageRowCount = Integer.MAX_VALUE;
     int cancelledCount;
     int abandonmentCount;
     int scannedCount;
+    int executedCount;
     long lastTimeoutMs;
     long logicalTime;
     /** The {@link #logicalTime} at which the latest abandonment was prepared. */
@@ -52,10 +59,11 @@ final class FakeKeyspace implements Keyspace {
 
     private final List<Runnable> pending = new ArrayList<>();
     private final Map<ByteString, Long> latestSets = new HashMap<>();
-    private final Map<ByteString, Long> writeCounts = new HashMap<>();
+    private final Map<ByteString, Long> writeTimes = new HashMap<>();
     private final Map<Long, RowCursor> cursors = new HashMap<>();
     private final Random random;
     private long lastSequence;
+    private long lastWriteTime;
 
     FakeKeyspace(long seed) {
         random = new Random(seed);
@@ -71,10 +79,12 @@ final class FakeKeyspace implements Keyspace {
             long timeoutMs,
             Consumer<DataResult> callback) {
         lastTimeoutMs = timeoutMs;
+        executedCount++;
         long sequence = ++lastSequence;
         Runnable operation = () -> {
-            DataResult result = kind == OperationKind.OPERATION_KIND_TRANSACTION
-                    ? applyTransaction(key, Protos.parseAliased(Transaction.parser(), value), maxValueBytes, sequence)
+            DataResult result = Transactions.isTransaction(kind)
+                    ? applyTransaction(Operation.newBuilder().setKind(kind).setKey(key).setValue(value)
+                            .setMaxValueBytes(maxValueBytes < Transactions.getMaxResultBytes(kind) ? maxValueBytes : 0).build())
                     : applyOperation(kind, key, value, sequence);
             callback.accept(
                     maxValueBytes > 0 && result.value().size() > maxValueBytes ? DataResult.NO_REPLY_SPACE : result);
@@ -105,7 +115,18 @@ final class FakeKeyspace implements Keyspace {
     public void refreshServerTimes() {}
 
     @Override
-    public void scanKeys(RowCursor from, int maxKeyCount, Consumer<QueryResult> callback) {
+    public void estimateRowCount(long timeoutMs, Consumer<QueryResult> callback) {
+        pending.add(() -> callback.accept(new QueryResult(
+                ShardQueryReply.newBuilder()
+                        .setCode(failsScans ? ResultCode.RESULT_CODE_UNAVAILABLE : ResultCode.RESULT_CODE_OK)
+                        .setRowCount(rows.size())
+                        .build(),
+                1,
+                failsScans ? "injected" : "")));
+    }
+
+    @Override
+    public void scanKeys(ScanKeys scan, Consumer<QueryResult> callback) {
         pending.add(() -> {
             if (failsScans) {
                 callback.accept(new QueryResult(
@@ -117,13 +138,17 @@ final class FakeKeyspace implements Keyspace {
                 return;
             }
             ShardQueryReply.Builder page = ShardQueryReply.newBuilder().setCode(ResultCode.RESULT_CODE_OK);
-            for (RowCursor row : rows.tailMap(from).keySet()) {
-                if (page.getRowsCount() == maxKeyCount) {
+            RowCursor from = scan.getFrom();
+            NavigableMap<RowCursor, ByteString> selected = scan.hasEndKey()
+                    ? rows.subMap(from, true, from.toBuilder().setKey(scan.getEndKey()).build(), false)
+                    : rows.tailMap(from, true);
+            for (RowCursor row : scan.getReverse() ? selected.descendingKeySet() : selected.keySet()) {
+                if (page.getRowsCount() == Math.min(scan.getMaxKeyCount(), maxPageRowCount)) {
                     page.setNext(row);
                     break;
                 }
                 scannedCount++;
-                page.addRowsBuilder().setKey(row.getKey());
+                page.addRowsBuilder().setKey(row.getKey()).setValue(scan.getReturnsValues() ? rows.get(row) : ByteString.EMPTY);
             }
             callback.accept(new QueryResult(page.build(), 1, ""));
         });
@@ -159,20 +184,29 @@ final class FakeKeyspace implements Keyspace {
         pending.remove(random.nextInt(pending.size())).run();
     }
 
-    private DataResult applyTransaction(ByteString key, Transaction transaction, int maxValueBytes, long sequence) {
-        if (transaction.hasWatchTime() && transaction.getWatchTime() != writeCounts.getOrDefault(key, 0L)) {
-            return KeyTransaction.WATCH_FAILED;
+    private DataResult applyTransaction(Operation operation) {
+        Transaction transaction = Transactions.decodeTransaction(operation);
+        String violation = Transactions.findViolation(operation.getKind(), operation.getKey(), transaction);
+        Status failure = failingKeys.get(operation.getKey().toStringUtf8());
+        if (violation != null || failure != null) {
+            return violation != null ? DataResult.createFailure(Status.INVALID, violation) : DataResult.createFailure(failure, "injected");
+        } else if (transaction.getWatchesList().stream().anyMatch(watch -> watch.getTime() < writeTimes.getOrDefault(watch.getKey(), 0L))) {
+            return TagTransaction.WATCH_FAILED;
         }
-        OperationKind readKind =
-                transaction.getReturnsValue() ? OperationKind.OPERATION_KIND_GET : OperationKind.OPERATION_KIND_EXISTS;
-        DataResult previous = applyOperation(readKind, key, ByteString.EMPTY, sequence);
-        if (previous.value().size() <= maxValueBytes) {
-            transaction.getStepsList().forEach(step -> applyOperation(step.getKind(), key, step.getValue(), sequence));
-        } else if (transaction.getStepsCount() > 0) {
-            // A leader records the write before the log refuses it.
-            writeCounts.merge(key, 1L, Long::sum);
+        // A leader records the write before the log can refuse it.
+        Transactions.listWrittenKeys(transaction).forEach(key -> writeTimes.put(key, ++lastWriteTime));
+        TransactionRun run = new TransactionRun(
+                transaction, key -> rows.containsKey(locateRow(key)) ? RowChecksums.createRow(key, rows.get(locateRow(key))) : null);
+        ResultCode refusal = Transactions.checkResultSize(operation, run.getResultBytes());
+        if (refusal != null) {
+            return refusal == ResultCode.RESULT_CODE_NO_REPLY_SPACE ? DataResult.NO_REPLY_SPACE : TagTransaction.RESULT_TOO_LARGE;
         }
-        return previous;
+        run.getChangedRows().forEach((key, row) -> rows.compute(locateRow(key), (cursor, previous) -> row == null ? null : row.getValue()));
+        return new DataResult(Status.OK, run.encodeResult(), "");
+    }
+
+    private static RowCursor locateRow(ByteString key) {
+        return RowCursor.newBuilder().setPosition(Positions.hashKey(key)).setKey(key).build();
     }
 
     private DataResult applyOperation(OperationKind kind, ByteString key, ByteString value, long sequence) {
@@ -182,19 +216,16 @@ final class FakeKeyspace implements Keyspace {
         }
         if (kind == OperationKind.OPERATION_KIND_WATCH) {
             byte[] time = ByteBuffer.allocate(Long.BYTES)
-                    .putLong(writeCounts.getOrDefault(key, 0L))
+                    .putLong(lastWriteTime)
                     .array();
             return new DataResult(Status.OK, ByteString.copyFrom(time), "");
         } else if (!Transactions.isRead(kind)) {
-            writeCounts.merge(key, 1L, Long::sum);
+            writeTimes.put(key, ++lastWriteTime);
         }
         if (kind == OperationKind.OPERATION_KIND_SET && latestSets.merge(key, sequence, Math::max) > sequence) {
             return new DataResult(Status.OK, ByteString.EMPTY, "");
         }
-        RowCursor row = RowCursor.newBuilder()
-                .setPosition(Positions.hashKey(key))
-                .setKey(key)
-                .build();
+        RowCursor row = locateRow(key);
         ByteString previous = rows.get(row);
         boolean matches = kind == OperationKind.OPERATION_KIND_SET
                 || (kind == OperationKind.OPERATION_KIND_SET_IF_ABSENT) == (previous == null);

@@ -44,6 +44,21 @@ class TransactionCommandsTest {
         assertThat(runCommands(commands)).isEqualTo(replies.replace("|", "\r\n") + "\r\n");
     }
 
+    @ParameterizedTest
+    @CsvSource({"SET {t}a 0, *-1", "SET {t}b 0, *-1", "SET {t}c 0, *1"})
+    void onlyAWriteOfAWatchedKeyFailsTheWatch(String write, String reply) {
+        assertThat(runCommands("WATCH {t}a;SET {t}b 0;WATCH {t}b;" + write + ";MULTI;MSET {t}a 1 {t}c 1;EXEC"))
+                .contains("+QUEUED\r\n" + reply + "\r\n");
+    }
+
+    @Test
+    void execThatArrivedBeforeTheReplyToASecondWatchRunsNothing() {
+        runCommands("WATCH {t}a");
+
+        assertThat(connection.exchangeBytes("WATCH {t}b\nMULTI\nSET {t}a 1\nEXEC\n")).contains("-EXECABORT");
+        assertThat(connection.keyspace.rows).isEmpty();
+    }
+
     @Test
     void failedWatchIsANullInResp3() {
         assertThat(runCommands("HELLO 3;WATCH a;SET a 1;MULTI;EXEC")).endsWith("+OK\r\n_\r\n");
@@ -52,7 +67,7 @@ class TransactionCommandsTest {
     @ParameterizedTest
     @ValueSource(strings = {"", "WATCH a;UNWATCH;", "WATCH a;MULTI;DISCARD;", "WATCH a;MULTI;EXEC;", "WATCH a b;"})
     void execWithoutAWatchRunsNothing(String prefix) {
-        assertThat(runCommands(prefix + "MULTI;SET a 1;EXEC")).contains("+QUEUED\r\n-EXECABORT", "reply to a WATCH");
+        assertThat(runCommands(prefix + "MULTI;SET a 1;EXEC")).contains("+QUEUED\r\n-EXECABORT", "reply to a WATCH", "MSET");
         assertThat(connection.keyspace.rows).isEmpty();
     }
 
@@ -87,12 +102,12 @@ class TransactionCommandsTest {
     @CsvSource({
         "SET b 1, CROSSSLOT",
         "DEL {t}a b, CROSSSLOT",
-        "SET {t}b 1, ERR a transaction can use only",
+        "MSET {t}b 1 b 1, CROSSSLOT",
         "SET {t}a 1 EX 10, ERR syntax error",
         "SET {t}a, ERR wrong number",
         "DISCARD now, ERR wrong number",
         "MULTI, ERR Command 'multi' not allowed",
-        "INCR {t}a, ERR Command 'incr' not allowed",
+        "APPEND {t}a 1, ERR Command 'append' not allowed",
         "SCAN 0, ERR Command 'scan' not allowed"
     })
     void refusedCommandAbortsItsTransaction(String command, String error) {
@@ -110,7 +125,7 @@ class TransactionCommandsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"65, 1", "5, 1000000", "1, 1048577"})
+    @CsvSource({"1025, 1", "5, 1000000", "1, 1048577"})
     void transactionPastALimitRunsNothing(int commandCount, int valueBytes) {
         runCommands("WATCH a;MULTI");
         for (int index = 0; index < commandCount; index++) {
@@ -146,6 +161,15 @@ class TransactionCommandsTest {
                 "SET k # GET",
                 "SET k # NX GET",
                 "SET k # XX GET",
+                "SET k # IFEQ 1",
+                "SET k 1",
+                "INCR k",
+                "GETDEL k",
+                "DELIFEQ k 1",
+                "MSETNX k # {k}other #",
+                "MSET k 1 {k}other #",
+                "MGET k {k}other",
+                "DEL k {k}other",
                 "DEL k",
                 "GET k",
                 "EXISTS k");

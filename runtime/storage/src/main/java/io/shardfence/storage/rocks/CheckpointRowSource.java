@@ -24,9 +24,9 @@ final class CheckpointRowSource implements RowSource {
     }
 
     @Override
-    public byte @Nullable [] visitRows(KeyRange range, ReadOptions readOptions, RowCursor.Visitor visitor) {
+    public byte @Nullable [] visitRows(KeyRange range, boolean reverse, ReadOptions readOptions, RowCursor.Visitor visitor) {
         try (readOptions;
-                RowCursor cursor = new RowCursor(openDatabase(), readOptions, range, deletedRanges)) {
+                RowCursor cursor = new RowCursor(openDatabase(), readOptions, range, reverse, deletedRanges)) {
             return cursor.visitRows(visitor);
         } catch (RocksDBException e) {
             throw new UnreadableException("cannot read the checkpoint " + directory + ": " + e.getMessage());

@@ -22,11 +22,11 @@ final class LiveRowSource implements RowSource {
     }
 
     @Override
-    public byte @Nullable [] visitRows(KeyRange range, ReadOptions options, RowCursor.Visitor visitor)
+    public byte @Nullable [] visitRows(KeyRange range, boolean reverse, ReadOptions options, RowCursor.Visitor visitor)
             throws RocksDBException {
         SnapshotView openedView = context.threads().awaitResult(view);
         SnapshotView.SharedSnapshot base = openedView.acquireBase();
-        try (RowCursor cursor = openedView.openCursor(context.database().rocks, options, range, base)) {
+        try (RowCursor cursor = openedView.openCursor(context.database().rocks, options, range, reverse, base)) {
             return cursor.visitRows(visitor);
         } finally {
             context.views().releaseSnapshot(base);

@@ -47,13 +47,14 @@ record PreservedRows(long id) {
                 value == null ? NO_BYTES : StoreSnapshot.replacePrefix(value, 0, PRESENCE_MARKER));
     }
 
-    /** Returns the rows within {@code range} and the {@code overlayPoints}, which have other keys, in key order. */
-    RowCursor.PointSource openSource(RocksDB database, KeyRange range, Iterator<Write.Point> overlayPoints) {
+    /** Returns the rows within {@code range} and the {@code overlayPoints}, which have other keys, in the order of the cursor. */
+    RowCursor.PointSource openSource(RocksDB database, KeyRange range, boolean reverse, Iterator<Write.Point> overlayPoints) {
         KeyRange encodedRange = new KeyRange(encodeKey(range.start()), encodeKey(range.end()));
         RowCursor cursor = new RowCursor(
                 database,
                 new ReadOptions().setFillCache(false),
                 encodedRange,
+                reverse,
                 new SortedOverlay(encodedRange),
                 () -> overlayPoints.hasNext() ? encodeRow(overlayPoints.next()) : null);
         return new RowCursor.PointSource() {

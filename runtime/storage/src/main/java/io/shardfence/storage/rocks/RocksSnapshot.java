@@ -48,6 +48,21 @@ final class RocksSnapshot implements StoreSnapshot {
             int maxBytes,
             Consumer<StorePage> onPage,
             Consumer<StorePage> onDamage) {
+        readPage(ranges, false, maxRowCount, maxBytes, onPage, onDamage);
+    }
+
+    @Override
+    public void readReversePage(KeyRange keyRange, int maxRowCount, int maxBytes, Consumer<StorePage> onPage) {
+        readPage(List.of(keyRange), true, maxRowCount, maxBytes, onPage, page -> {});
+    }
+
+    private void readPage(
+            List<KeyRange> ranges,
+            boolean reverse,
+            int maxRowCount,
+            int maxBytes,
+            Consumer<StorePage> onPage,
+            Consumer<StorePage> onDamage) {
         List<KeyRange> checkedRanges = checkRanges(ranges);
         referenceCount.incrementAndGet();
         context.threads().pageReads.submitRead(() -> {
@@ -56,7 +71,7 @@ final class RocksSnapshot implements StoreSnapshot {
             Runnable[] delivery = {() -> onDamage.accept(new StorePage(keys, values, null))};
             runCall(() -> {
                 long[] byteCount = {0};
-                byte[] nextKey = visitRows(checkedRanges, ReadOptions::new, (key, cursor) -> {
+                byte[] nextKey = visitRows(checkedRanges, reverse, ReadOptions::new, (key, cursor) -> {
                     if (keys.size() >= maxRowCount || byteCount[0] >= maxBytes) {
                         return false;
                     }
@@ -196,8 +211,13 @@ final class RocksSnapshot implements StoreSnapshot {
     /** Returns the key that {@code visitor} refused, or null if it took all. */
     private byte @Nullable [] visitRows(List<KeyRange> ranges, Supplier<ReadOptions> options, RowCursor.Visitor visitor)
             throws RocksDBException {
+        return visitRows(ranges, false, options, visitor);
+    }
+
+    private byte @Nullable [] visitRows(List<KeyRange> ranges, boolean reverse, Supplier<ReadOptions> options, RowCursor.Visitor visitor)
+            throws RocksDBException {
         for (KeyRange subrange : ranges) {
-            byte[] refusedKey = source.visitRows(subrange, options.get(), visitor);
+            byte[] refusedKey = source.visitRows(subrange, reverse, options.get(), visitor);
             if (refusedKey != null) {
                 return refusedKey;
             }

@@ -16,7 +16,9 @@ final class RowCursor implements AutoCloseable {
     private static final KeyRange USER_KEYS = new KeyRange(new byte[] {0}, PreservedRows.FIRST_RESERVED_KEY);
 
     private final SortedOverlay overlay;
+    private final boolean reverse;
     private final Slice upperBound;
+    private final @Nullable Slice lowerBound;
     private final ReadOptions options;
     private final RocksIterator iterator;
     private final PointSource points;
@@ -28,18 +30,33 @@ final class RowCursor implements AutoCloseable {
 
     /** {@code range} must not be empty. {@code options} closes with the cursor. */
     RowCursor(RocksDB database, ReadOptions options, KeyRange range, SortedOverlay overlay) {
-        this(database, options, range, overlay, createSource(overlay.iteratePoints(range)));
+        this(database, options, range, false, overlay);
+    }
+
+    /** If {@code reverse}, the keys descend. */
+    RowCursor(RocksDB database, ReadOptions options, KeyRange range, boolean reverse, SortedOverlay overlay) {
+        this(database, options, range, reverse, overlay, createSource(overlay.iteratePoints(range, reverse)));
     }
 
     /** {@code points} replace those of {@code overlay}, and close with the cursor. */
-    RowCursor(RocksDB database, ReadOptions options, KeyRange range, SortedOverlay overlay, PointSource points) {
+    RowCursor(RocksDB database, ReadOptions options, KeyRange range, boolean reverse, SortedOverlay overlay, PointSource points) {
         this.overlay = overlay;
+        this.reverse = reverse;
         this.points = points;
         this.options = options;
-        // The bound keeps the iterator from skipping through deleted keys beyond the range.
+        byte[] startKey = range.start().length == 0 ? USER_KEYS.start() : range.start();
+        // The bounds keep the iterator from skipping through deleted keys beyond the range.
         upperBound = new Slice(range.end());
+        lowerBound = reverse ? new Slice(startKey) : null;
+        if (lowerBound != null) {
+            options.setIterateLowerBound(lowerBound);
+        }
         iterator = database.newIterator(options.setIterateUpperBound(upperBound));
-        iterator.seek(range.start().length == 0 ? USER_KEYS.start() : range.start());
+        if (reverse) {
+            iterator.seekToLast();
+        } else {
+            iterator.seek(startKey);
+        }
     }
 
     /** The {@link StoreRecord} and the {@link PreservedRows} belong to the store itself. */
@@ -52,7 +69,7 @@ final class RowCursor implements AutoCloseable {
         while (true) {
             byte[] databaseKey = peekDatabaseKey();
             Write.Point point = peekPoint();
-            int order = point == null ? 1 : databaseKey == null ? -1 : Arrays.compareUnsigned(point.key(), databaseKey);
+            int order = point == null ? 1 : databaseKey == null ? -1 : compareKeys(point.key(), databaseKey);
             databaseRowConsumed = order >= 0 && databaseKey != null;
             if (point == null || order > 0) {
                 overlayValue = null;
@@ -96,6 +113,32 @@ final class RowCursor implements AutoCloseable {
         iterator.close();
         options.close();
         upperBound.close();
+        if (lowerBound != null) {
+            lowerBound.close();
+        }
+    }
+
+    private int compareKeys(byte[] key, byte[] otherKey) {
+        return reverse ? Arrays.compareUnsigned(otherKey, key) : Arrays.compareUnsigned(key, otherKey);
+    }
+
+    private void advanceIterator() {
+        if (reverse) {
+            iterator.prev();
+        } else {
+            iterator.next();
+        }
+    }
+
+    private void skipRange(KeyRange deletedRange) {
+        if (!reverse) {
+            iterator.seek(deletedRange.end());
+            return;
+        }
+        iterator.seekForPrev(deletedRange.start());
+        if (iterator.isValid() && deletedRange.contains(iterator.key())) {
+            iterator.prev();
+        }
     }
 
     private static PointSource createSource(Iterator<Write.Point> points) {
@@ -112,16 +155,16 @@ final class RowCursor implements AutoCloseable {
 
     private byte @Nullable [] peekDatabaseKey() throws RocksDBException {
         if (databaseRowConsumed) {
-            iterator.next();
+            advanceIterator();
             nextDatabaseKey = null;
         }
         while (nextDatabaseKey == null && iterator.isValid()) {
             byte[] key = iterator.key();
-            byte[] deletionEnd = overlay.findDeletionEnd(key);
-            if (deletionEnd == null) {
+            KeyRange deletedRange = overlay.findDeletedRange(key);
+            if (deletedRange == null) {
                 nextDatabaseKey = key;
             } else {
-                iterator.seek(deletionEnd);
+                skipRange(deletedRange);
             }
         }
         if (nextDatabaseKey == null) {
@@ -135,7 +178,7 @@ final class RowCursor implements AutoCloseable {
     }
 
     interface PointSource {
-        /** Returns the point with the next higher key, or null at the end. */
+        /** Returns the point with the next key, or null at the end. */
         Write.@Nullable Point readNextPoint() throws RocksDBException;
 
         default void close() {}

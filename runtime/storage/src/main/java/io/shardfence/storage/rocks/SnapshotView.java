@@ -53,17 +53,18 @@ final class SnapshotView {
     }
 
     /** {@code acquiredBase} must be a result of {@link #acquireBase}. */
-    RowCursor openCursor(RocksDB database, ReadOptions options, KeyRange subrange, SharedSnapshot acquiredBase) {
+    RowCursor openCursor(RocksDB database, ReadOptions options, KeyRange subrange, boolean reverse, SharedSnapshot acquiredBase) {
         options.setSnapshot(acquiredBase.snapshot());
         PreservedRows rows = preservedRows;
         return rows == null
-                ? new RowCursor(database, options, subrange, overlay)
+                ? new RowCursor(database, options, subrange, reverse, overlay)
                 : new RowCursor(
                         database,
                         options,
                         subrange,
+ reverse,
                         overlay,
-                        rows.openSource(database, subrange, overlay.iteratePoints(subrange)));
+                        rows.openSource(database, subrange, reverse, overlay.iteratePoints(subrange, reverse)));
     }
 
     /** Native code would crash on a released snapshot, so its users are counted. */

@@ -1,5 +1,6 @@
 package io.shardfence.storage.rocks;
 
+import java.util.NavigableMap;
 import io.shardfence.protocol.env.KeyRange;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -55,21 +56,22 @@ final class SortedOverlay {
     void applyTo(SortedOverlay target, KeyRange subrange) {
         if (!subrange.isEmpty()) {
             deletedRanges.listOverlapping(subrange).forEach(entry -> target.deleteRange(entry.range()));
-            iteratePoints(subrange).forEachRemaining(target::apply);
+            iteratePoints(subrange, false).forEachRemaining(target::apply);
         }
     }
 
-    Iterator<Write.Point> iteratePoints(KeyRange subrange) {
-        return points.subMap(subrange.start(), subrange.end()).values().iterator();
+    Iterator<Write.Point> iteratePoints(KeyRange subrange, boolean reverse) {
+        NavigableMap<byte[], Write.Point> subMap = points.subMap(subrange.start(), true, subrange.end(), false);
+        return (reverse ? subMap.descendingMap() : subMap).values().iterator();
     }
 
     boolean hidesKey(byte[] key) {
-        return points.containsKey(key) || findDeletionEnd(key) != null;
+        return points.containsKey(key) || findDeletedRange(key) != null;
     }
 
-    /** Returns the end of the deleted range that hides the database's {@code key}, or null if there is none. */
-    byte @Nullable [] findDeletionEnd(byte[] key) {
+    /** Returns the deleted range that hides the database's {@code key}, or null if there is none. */
+    @Nullable KeyRange findDeletedRange(byte[] key) {
         RangeMap.Entry<Boolean> entry = deletedRanges.findEntry(key);
-        return entry == null ? null : entry.range().end();
+        return entry == null ? null : entry.range();
     }
 }

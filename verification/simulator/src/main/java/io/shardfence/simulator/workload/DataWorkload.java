@@ -16,6 +16,7 @@ public final class DataWorkload {
     private static final int MAX_BURST_LENGTH = 4;
     private static final double SCAN_PROBABILITY = 0.02;
     private static final double TRANSACTION_PROBABILITY = 0.25;
+    private static final double TAG_PROBABILITY = 0.5;
     private static final double RESTART_PROBABILITY = 0.005;
     private static final List<OperationType> REGISTER_TYPES =
             List.of(OperationType.SET, OperationType.SET, OperationType.GET);
@@ -37,6 +38,7 @@ public final class DataWorkload {
     private final int resendingKey;
     private final ResendingClient resendingClient;
     private final TransactionWorkload transactions;
+    private final TagWorkload tags;
     private long meanIntervalUs;
     private boolean stopped;
 
@@ -58,6 +60,7 @@ public final class DataWorkload {
         resendingKey = recorder.getKeys().getKeyCount() - 1;
         resendingClient = new ResendingClient(cluster, recorder, resendingKey, meanIntervalUs);
         transactions = new TransactionWorkload(recorder, random, () -> stopped);
+        tags = new TagWorkload(recorder, random, () -> stopped);
         triggers.addListener((trigger, node, moveId) -> triggerBurst(moveId));
         runNextOperation();
     }
@@ -109,6 +112,8 @@ public final class DataWorkload {
             int timeoutMs = Draws.pickInt(random, 20, 500, 5_000, 5_000, 30_000);
             if (key % 2 == 0 && key != resendingKey && Draws.drawChance(random, TRANSACTION_PROBABILITY)) {
                 transactions.startTransaction(client, key, timeoutMs);
+            } else if (key % 4 == 0 && key != resendingKey && Draws.drawChance(random, TAG_PROBABILITY)) {
+                tags.startOperation(client, key, timeoutMs);
             } else {
                 recorder.executeOperation(
                         client, key == resendingKey ? OperationType.GET : type, key, timeoutMs, result -> {});

@@ -1,5 +1,6 @@
 package io.shardfence.simulator.workload;
 
+import io.shardfence.protocol.Counters;
 import com.google.protobuf.ByteString;
 import io.shardfence.checker.OperationLog;
 import io.shardfence.protocol.ChunkSpace;
@@ -11,9 +12,14 @@ import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
-/** The keys of a run, numbered from 0, and the encoding of value ids. */
+/**
+ * The keys of a run, numbered from 0, and the encoding of value ids. A few of them also serve as the {@code {tag}} of further keys,
+ * which only {@link TagWorkload} writes.
+ */
 public final class KeySpace {
     private static final String PREFIX = "key-";
+    private static final int FIRST_TAGGED_KEY = 1 << 17;
+    private static final int KEYS_PER_TAG = 3;
 
     private final long[] positions;
     private final IntSupplier chunkCount;
@@ -30,7 +36,16 @@ public final class KeySpace {
     }
 
     public long getPosition(int key) {
-        return positions[key];
+        return positions[key < FIRST_TAGGED_KEY ? key : getTag(key)];
+    }
+
+    /** Returns the key with {@code index}, below 3, among those whose tag is the key {@code tag}. */
+    static int getTaggedKey(int tag, int index) {
+        return FIRST_TAGGED_KEY + tag * KEYS_PER_TAG + index;
+    }
+
+    private static int getTag(int taggedKey) {
+        return (taggedKey - FIRST_TAGGED_KEY) / KEYS_PER_TAG;
     }
 
     public int getChunk(int key) {
@@ -57,11 +72,12 @@ public final class KeySpace {
     }
 
     static ByteString encodeKey(int key) {
-        return ByteString.copyFromUtf8(PREFIX + key);
+        return ByteString.copyFromUtf8(key < FIRST_TAGGED_KEY ? PREFIX + key : "{" + PREFIX + getTag(key) + "}" + PREFIX + key);
     }
 
     static int decodeKey(ByteString key) {
-        return Integer.parseInt(key.toStringUtf8().substring(PREFIX.length()));
+        String text = key.toStringUtf8();
+        return Integer.parseInt(text.substring(text.lastIndexOf(PREFIX) + PREFIX.length()));
     }
 
     /** The length of the padding follows from the id, so that a damaged value decodes as corrupt. */
@@ -73,6 +89,9 @@ public final class KeySpace {
 
     static long decodeValue(ByteString value) {
         String text = value.toStringUtf8();
+        if (Counters.parseCounter(value).isPresent()) {
+            return Long.parseLong(text);
+        }
         int separator = text.indexOf(':');
         long valueId = separator > 0 ? Long.parseLong(text.substring(0, separator)) : 0;
         return valueId > 0 && encodeValue(valueId).equals(value) ? valueId : OperationLog.CORRUPT_VALUE;

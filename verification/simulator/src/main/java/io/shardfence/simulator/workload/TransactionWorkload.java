@@ -1,5 +1,9 @@
 package io.shardfence.simulator.workload;
 
+import io.shardfence.protocol.wire.Step;
+import io.shardfence.protocol.Steps;
+import io.shardfence.protocol.wire.KeyWatch;
+import io.shardfence.routing.TagTransaction;
 import com.google.protobuf.ByteString;
 import io.shardfence.checker.OperationLog;
 import io.shardfence.checker.OperationResult;
@@ -7,8 +11,6 @@ import io.shardfence.checker.OperationType;
 import io.shardfence.client.DataResult;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.recording.Observations;
-import io.shardfence.routing.KeyTransaction;
-import io.shardfence.routing.KeyTransaction.Step;
 import io.shardfence.simulator.cluster.Draws;
 import io.shardfence.simulator.cluster.SimulatedClient;
 import io.shardfence.simulator.cluster.Violation;
@@ -48,13 +50,13 @@ final class TransactionWorkload {
                         timeoutMs,
                         watch -> {
                             if (!watch.isFailure() && !isStopped.getAsBoolean()) {
-                                readAndWrite(client, key, watch.value(), timeoutMs);
+                                readAndWrite(client, key, TagTransaction.createWatch(KeySpace.encodeKey(key), watch), timeoutMs);
                             }
                         });
     }
 
     /** The delay before the write stands for any delay of its command on the way to the router. */
-    private void readAndWrite(SimulatedClient client, int key, ByteString watch, long timeoutMs) {
+    private void readAndWrite(SimulatedClient client, int key, KeyWatch watch, long timeoutMs) {
         recorder.executeOperation(
                 client,
                 OperationType.GET,
@@ -67,12 +69,13 @@ final class TransactionWorkload {
                 }));
     }
 
-    private void runWatchedSet(SimulatedClient client, int key, ByteString watch, long readValue, long timeoutMs) {
+    private void runWatchedSet(SimulatedClient client, int key, KeyWatch watch, long readValue, long timeoutMs) {
         long valueId = recorder.createValueId();
         int index = log.recordInvocation(OperationType.SET, key, valueId, recorder.readClockNs());
         log.recordPreviousValue(index, readValue);
-        Step step = new Step(OperationKind.OPERATION_KIND_SET, KeySpace.encodeValue(valueId));
-        runStep(client, key, step, watch, timeoutMs, result -> {
+        Step step = Steps.beginStep(OperationKind.OPERATION_KIND_SET, KeySpace.encodeKey(key), KeySpace.encodeValue(valueId)).build();
+        runTransaction(client, new TagTransaction(List.of(step), List.of(watch)), timeoutMs, results -> {
+            DataResult result = results.get(0);
             OperationResult recorded = result.isFailure() ? Observations.toOperationResult(result) : OperationResult.OK;
             log.recordCompletion(index, recorded, 0, recorder.readClockNs());
         });
@@ -83,50 +86,38 @@ final class TransactionWorkload {
         long valueId = recorder.createValueId();
         long invokeNs = recorder.readClockNs();
         int index = log.recordInvocation(type, key, valueId, invokeNs);
-        Step step = new Step(Observations.toOperationKind(type), KeySpace.encodeValue(valueId), true);
-        runStep(client, key, step, null, timeoutMs, result -> {
+        Step step = Steps.beginStep(Observations.toOperationKind(type), KeySpace.encodeKey(key), KeySpace.encodeValue(valueId))
+                .setReturnsValue(true)
+                .build();
+        runTransaction(client, new TagTransaction(List.of(step)), timeoutMs, results -> {
+            DataResult result = results.get(0);
             long completeNs = recorder.readClockNs();
-            if (result.isFailure() && !result.equals(KeyTransaction.VALUE_LOST)) {
+            if (result.isFailure()) {
                 log.recordCompletion(index, Observations.toOperationResult(result), 0, completeNs);
                 return;
             }
             boolean existed = result.status() != DataResult.Status.NO_MATCH;
             boolean isWritten = type == OperationType.SET || existed == (type == OperationType.SET_IF_PRESENT);
             log.recordCompletion(index, isWritten ? OperationResult.OK : OperationResult.NO_MATCH, 0, completeNs);
-            if (!result.isFailure()) {
-                int readIndex = log.recordInvocation(OperationType.GET, key, 0, invokeNs);
-                log.recordCompletion(
-                        readIndex, Observations.toOperationResult(result), decodeValue(result), completeNs);
-                log.recordPreviousValue(index, decodeValue(result));
-            }
+            int readIndex = log.recordInvocation(OperationType.GET, key, 0, invokeNs);
+            log.recordCompletion(readIndex, Observations.toOperationResult(result), decodeValue(result), completeNs);
+            log.recordPreviousValue(index, decodeValue(result));
         });
     }
 
-    private static void runStep(
-            SimulatedClient client,
-            int key,
-            Step step,
-            @Nullable ByteString watch,
-            long timeoutMs,
-            Consumer<DataResult> callback) {
-        KeyTransaction transaction = new KeyTransaction(KeySpace.encodeKey(key), List.of(step), watch);
-        client.client()
-                .execute(
-                        OperationKind.OPERATION_KIND_TRANSACTION,
-                        transaction.key(),
-                        transaction.encodeValue(),
-                        timeoutMs,
-                        result -> {
-                            if (result.status() == DataResult.Status.INVALID) {
-                                throw new Violation(
-                                        "ValidRequest",
-                                        "a transaction of key " + key + " was invalid: " + result.reason());
-                            }
-                            callback.accept(result);
-                        });
+    /** {@code callback} gets the result of each step. */
+    static void runTransaction(
+            SimulatedClient client, TagTransaction transaction, long timeoutMs, Consumer<List<DataResult>> callback) {
+        client.client().execute(transaction.getKind(), transaction.getFirstKey(), transaction.encodeValue(), timeoutMs, result -> {
+            List<DataResult> results = transaction.getStepResults(result);
+            if (results.stream().anyMatch(step -> step.status() == DataResult.Status.INVALID)) {
+                throw new Violation("ValidRequest", "a transaction of " + transaction.getFirstKey() + " was invalid: " + results);
+            }
+            callback.accept(results);
+        });
     }
 
-    private static long decodeValue(DataResult read) {
+    static long decodeValue(DataResult read) {
         return read.status() == DataResult.Status.OK ? KeySpace.decodeValue(read.value()) : OperationLog.NO_ROW;
     }
 }
