@@ -115,6 +115,8 @@ class Record:
     # On other keys than `operations`. Those of one client are listed in the order of sending.
     ordered_operations: list[Operation] = field(default_factory=list)
     repository_backups: list[Backup] = field(default_factory=list)
+    # See checks/transactions.py. The reads and writes of each key of a pair are in `operations` too.
+    transactions: list[Operation] = field(default_factory=list)
 
     def get_queries(self, kind: str) -> list[Query]:
         return [query for query in self.queries if query.kind == kind]

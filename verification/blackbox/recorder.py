@@ -18,6 +18,7 @@ from blackbox.workloads.pipelines import OrderedClient, PipelineWorkload, Stream
 from blackbox.workloads.repository import RepositoryOperator
 from blackbox.workloads.resends import create_resending_clients
 from blackbox.workloads.scrubs import require_equal_replicas
+from blackbox.workloads.transactions import create_transaction_clients
 
 STEP_DOWN_INTERVAL_S = 3.0
 PAGE_LIMIT = 10_000
@@ -80,6 +81,7 @@ class Recorder:
         clients = [DataClient(self.session, self.keys, f"client-{index}") for index in range(self.client_count)]
         clients += [StreamWriter(self.session, self.keys, f"stream-{index}") for index in range(2)]
         clients += create_resending_clients(self.session, self.keys)
+        clients += create_transaction_clients(self.session)
         clients += self.dense_writers
         if self.bulk_rate_mib_s:
             clients += create_bulk_writers(self.session, self.keys, self.bulk_rate_mib_s)

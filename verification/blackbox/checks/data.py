@@ -45,6 +45,6 @@ def check_resends(record: Record) -> Iterator[str]:
 
 
 def check_errors(record: Record) -> Iterator[str]:
-    for operation in record.operations + record.ordered_operations:
+    for operation in record.operations + record.ordered_operations + record.transactions:
         if operation.error and not operation.error.startswith(TRANSIENT_ERRORS):
             yield f"a valid request got an undocumented error: {operation}"

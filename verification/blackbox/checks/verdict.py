@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterator
 
-from blackbox.checks import commands, data, holds, jobs, linearizability, order, ownership
+from blackbox.checks import commands, data, holds, jobs, linearizability, order, ownership, transactions
 from blackbox.record import Record
 
 CHECKS: dict[str, Callable[[Record], Iterator[str]]] = {
@@ -18,6 +18,8 @@ CHECKS: dict[str, Callable[[Record], Iterator[str]]] = {
     "linearizability": linearizability.check_linearizability,
     "order": order.check_order,
     "resend": data.check_resends,
+    "atomic": transactions.check_pairs,
+    "counter": transactions.check_counters,
     "scan": data.check_scans,
     "errors": data.check_errors,
 }
@@ -39,6 +41,9 @@ def count_coverage(record: Record) -> dict[str, int]:
         ),
         "pipelined operations": ordered_count - resend_count,
         "operations of resending clients": resend_count,
+        "atomic reads": len(transactions.get_transactions(record, "read_pair")),
+        "conditional writes of pairs": sum(bool(each.result) for each in transactions.get_transactions(record, "swap")),
+        "increments": len(transactions.get_transactions(record, "increment")),
         "stops": count_ok("stop"),
         "aborts": count_ok("abort"),
         "committed jobs": len(

@@ -80,6 +80,15 @@ def create_correct_record() -> Record:
         Operation("set", RESEND_KEY, "v6", 74, 75, result=True, client="resend"),
         Operation("get", RESEND_KEY, None, 76, 77, result="v6", client="resend"),
     ]
+    record.transactions = [
+        Operation("increment", "counter", None, 1, 2, result="1"),
+        Operation("increment", "counter", None, 3, 4, "unknown"),
+        Operation("increment", "counter", None, 5, 6, result="3"),
+        Operation("count", "counter", None, 7, 8, result="3"),
+        Operation("swap", "pair", "v7", 1, 2, result=True),
+        Operation("swap", "pair", "v7", 1, 2, result=False),
+        Operation("read_pair", "pair", "v8", 3, 4, result="v8"),
+    ]
     record.repository_backups = [Backup(67, 68, [], {KEY: "v1"})]
     record.add_expectation("restore", "rows that differ from the backup", [], [])
     return deepcopy(record)

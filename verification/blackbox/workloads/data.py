@@ -20,6 +20,11 @@ def build_command(kind: str, key: str, token: str | None) -> tuple[str, ...]:
     return "SET", key, encode_value(token), *{"set": (), "set_nx": ("NX",), "set_xx": ("XX",)}[kind]
 
 
+def set_error(operation: Operation, reply: ErrorReply) -> None:
+    is_unknown = reply is CONNECTION_ERROR or reply.message.startswith("UNKNOWN")
+    operation.status, operation.error = "unknown" if is_unknown else "failed", reply.message
+
+
 class DataClient:
     """One connection at a time. It stays with a router, so that a paused router does not collect every client."""
 
@@ -74,8 +79,7 @@ class DataClient:
         for (kind, key), token, (reply, end_s) in zip(requests, tokens, replies):
             operation = Operation(kind, key, token, begin_s, end_s, node=node, client=self.name)
             if isinstance(reply, ErrorReply):
-                is_unknown = reply is CONNECTION_ERROR or reply.message.startswith("UNKNOWN")
-                operation.status, operation.error = "unknown" if is_unknown else "failed", reply.message
+                set_error(operation, reply)
             else:
                 operation.result = decode_value(reply) if kind == "get" else bool(reply)
             operations.append(operation)

@@ -24,7 +24,7 @@ def probe_refusals(session: Session) -> None:
         ("limits", "a key of 1,025 bytes", ("SET", key + "k", "v"), "ERR"),
         ("limits", "a value of 1 MiB and 1 byte", ("SET", key, "v" * (2**20 + 1)), "ERR"),
         ("limits", "an expiry", ("SET", key, "v", "EX", "1"), "ERR"),
-        ("limits", "an unsupported command", ("INCR", key), "ERR"),
+        ("limits", "an unsupported command", ("APPEND", key, "1"), "ERR"),
         ("limits", "DEL of the largest key", ("DEL", key), 1),
     ]:
         add_expectation(promise, description, get_reply_prefix(connection.execute_command(*command)), expected)

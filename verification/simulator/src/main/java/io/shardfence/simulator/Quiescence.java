@@ -88,7 +88,12 @@ public final class Quiescence {
             }
             rowCount += KeySpace.countRows(view.state());
         }
+        // A scrub that has paused within a tag keeps the next key in its cursor.
+        long cursorCount = node.getShardViews().stream()
+                .filter(view -> KeySpace.containsKey(view.state().getScrub().toByteArray()))
+                .count();
         long storedCount = countStoredKeys(node)
+                - cursorCount
                 - node.getShardViews().stream()
                         .mapToLong(view -> view.state().countDeleteRecordsBlocking())
                         .sum();

@@ -24,6 +24,7 @@ import static io.shardfence.protocol.wire.OperationKind.OPERATION_KIND_SET_IF_PR
 
 /** Translates the commands that read and write given keys into steps, and the results of those into replies. */
 final class DataCommands {
+    static final String NOT_AN_INTEGER = "ERR value is not an integer or out of range";
     static final Reply CROSS_SLOT =
             Reply.createError("CROSSSLOT Keys in request don't hash to the same slot; give them one {tag}");
 
@@ -128,7 +129,7 @@ final class DataCommands {
     private static ParsedCommand parseIncrement(Request.Command command, int sign) {
         OptionalLong amount = Counters.parseCounter(command.arguments().get(2));
         if (amount.isEmpty()) {
-            return Execution.createError("ERR value is not an integer or out of range");
+            return Execution.createError(NOT_AN_INTEGER);
         }
         return sign < 0 && amount.getAsLong() == Long.MIN_VALUE
                 ? Execution.createError("ERR decrement would overflow")

@@ -1,5 +1,7 @@
 package io.shardfence.server.resp;
 
+import io.shardfence.protocol.Counters;
+import java.util.OptionalLong;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.wire.ScanKeys;
 import java.util.Set;
@@ -66,8 +68,10 @@ final class ScanExecution extends QueryExecution {
     }
 
     static Execution parseScan(Keyspace keyspace, Request.Command command) {
-        if (command.getArgumentCount() % 2 != 0) {
+        if (command.getArgumentCount() < 2) {
             return Execution.createImmediate(command.createArityError());
+        } else if (command.getArgumentCount() % 2 != 0) {
+            return Execution.createError("ERR syntax error: each option of SCAN has one argument");
         }
         long cursor = parseNumber(command.getText(1));
         if (!ScannedKeys.isValidCursor(cursor)) {
@@ -79,7 +83,11 @@ final class ScanExecution extends QueryExecution {
         for (int index = 2; index < command.getArgumentCount(); index += 2) {
             String option = command.getKeyword(index);
             if (option.equals("COUNT")) {
-                keyCount = parseNumber(command.getText(index + 1));
+                OptionalLong count = Counters.parseCounter(command.arguments().get(index + 1));
+                if (count.isEmpty()) {
+                    return Execution.createError(DataCommands.NOT_AN_INTEGER);
+                }
+                keyCount = count.getAsLong();
             } else if (option.equals("MATCH")) {
                 pattern = command.arguments().get(index + 1);
             } else if (!option.equals("TYPE")) {

@@ -48,7 +48,7 @@ class RespCommandsTest {
                 "GET",
                 "GET a b",
                 "DEL",
-                "INCR a",
+                "APPEND a 1",
                 "SELECT 1",
                 "SCAN",
                 "SCAN x",
