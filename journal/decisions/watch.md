@@ -33,6 +33,8 @@ A router also refuses an `EXEC` that arrived before the reply to its `WATCH` was
 
 ## The operation
 
+This section and the next describe the first design, which [transactions on a tag](tag-transactions.md) replaced.
+
 `OPERATION_KIND_TRANSACTION` holds a list of writes, each with its key, and returns the row as it was before them. The router derives every command's reply from that row. It also reduces any
 commands of one key to at most two writes: one if the row exists, and one if it does not. Several keys of a tag need a previous row for each, and `IFEQ` or `INCR` need a new kind of step.
 

@@ -40,7 +40,7 @@ mtype = {
 byte clock = 1, ownershipTime, lastWriteTime, queuedArrivalTime;
 byte entries[LOG_CAPACITY], entryTimes[LOG_CAPACITY], entryCount;
 
-/* Replicated state. The record holds the kind of the first applied attempt, and no value. */
+/* Replicated state. The record holds the kind of the first applied attempt. Its value is left out, as a shard may drop it. */
 byte version, record;
 
 /* Client and router. */
@@ -143,7 +143,7 @@ inline ApplyEntry() {
   :: entries[0] == FAILED_WATCH && record == NO_RESULT -> record = FAILED_WATCH; hasNullReply = true
   :: else ->
     markGoal(RetriedTransactionSucceeds, record == TRANSACTION);
-    /* Without the race, this reply says that the value is lost. */
+    /* Without the race, this reply has the recorded value, or says that it is lost. */
     check(PreviousValueIsExact, record != TRANSACTION || !HAS_RACE(duplicate_rereads_row) || version == replacedVersion)
   fi;
   removeOldestEntry();
