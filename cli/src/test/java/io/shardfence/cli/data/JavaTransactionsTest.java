@@ -90,6 +90,19 @@ class JavaTransactionsTest {
     }
 
     @Test
+    void concurrentIncrementsLieBetweenTheWritesAroundThem() {
+        byte[] key = encodeText("burst");
+        CompletableFuture<Void> reset = client.set(key, ONE);
+        List<CompletableFuture<Integer>> sums = IntStream.range(0, 500)
+                .mapToObj(index -> client.increment(key, 1).thenApply(Long::intValue))
+                .toList();
+
+        assertThat(client.getAndDelete(key).join()).contains(encodeText("501"));
+        assertThat(sums).map(CompletableFuture::join).containsExactlyInAnyOrderElementsOf(IntStream.rangeClosed(2, 501).boxed().toList());
+        reset.join();
+    }
+
+    @Test
     void readsOfATagSpanManyPages() {
         List<byte[]> keys = IntStream.range(100, 200).mapToObj(index -> encodeText("{range}" + index)).toList();
         keys.stream().map(key -> client.set(key, Arrays.copyOf(key, 100_000))).toList().forEach(CompletableFuture::join);

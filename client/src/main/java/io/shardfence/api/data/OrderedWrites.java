@@ -1,6 +1,7 @@
 package io.shardfence.api.data;
 
 import io.shardfence.routing.KeyQueues;
+import io.shardfence.routing.KeyQueues.Sharing;
 import java.util.List;
 import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
@@ -49,8 +50,8 @@ final class OrderedWrites {
     private static final class Write extends KeyQueues.Member {
         final Request request;
 
-        Write(List<ByteString> keys, Request request) {
-            super(request.kind(), keys);
+        Write(Sharing sharing, List<ByteString> keys, Request request) {
+            super(sharing, keys);
             this.request = request;
         }
     }
@@ -63,6 +64,7 @@ final class OrderedWrites {
     /** The first of {@code keys} is that of the operation. {@code timeoutMs} includes the wait for earlier writes, whose deadlines must not be later. */
     void addWrite(
             OperationKind kind,
+            Sharing sharing,
             List<ByteString> keys,
             ByteString value,
             long timeoutMs,
@@ -75,7 +77,7 @@ final class OrderedWrites {
         }
         Request request = new Request(kind, keys.get(0), value, scheduler.getNowMs() + timeoutMs, isCancelled, callback);
         waitingBytes += request.getByteCount();
-        queues.addOperation(new Write(keys, request));
+        queues.addOperation(new Write(sharing, keys, request));
         startReleasedWrites();
     }
 

@@ -36,6 +36,7 @@ import io.shardfence.protocol.wire.TakeCut;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.routing.ClusterClient;
 import io.shardfence.routing.ClusterCut;
+import io.shardfence.routing.KeyQueues.Sharing;
 import io.shardfence.routing.ObservedEntries;
 import io.shardfence.routing.QueryResult;
 import io.shardfence.routing.SnapshotSink;
@@ -143,6 +144,7 @@ public final class ShardfenceClient implements AutoCloseable {
     public CompletableFuture<Void> set(byte[] key, byte[] value) {
         return writeInOrder(
                 OperationKind.OPERATION_KIND_SET,
+                Sharing.SETS,
                 List.of(ByteString.copyFrom(key)),
                 ByteString.copyFrom(value),
                 pending -> pending.thenAccept(ShardfenceClient::requireDefinite));
@@ -193,7 +195,7 @@ public final class ShardfenceClient implements AutoCloseable {
         return write(new WriteBatch().deleteIfEqual(key, expectedValue));
     }
 
-    /** Adds to the row's decimal value, or to 0, and completes with the sum. Another value, or an overflow, is INVALID. */
+    /** Adds to the row's decimal value, or to 0, and completes with the sum. Another value, or an overflow, is INVALID. Consecutive pending increments of a key run concurrently, in any order. */
     public CompletableFuture<Long> increment(byte[] key, long increment) {
         return runStep(Steps.createIncrement(ByteString.copyFrom(key), increment), result -> {
             requireDefinite(result);
@@ -426,7 +428,7 @@ public final class ShardfenceClient implements AutoCloseable {
 
     private CompletableFuture<Boolean> writeForMatch(OperationKind kind, byte[] key, ByteString value) {
         return writeInOrder(
-                kind, List.of(ByteString.copyFrom(key)), value, pending -> pending.thenApply(ShardfenceClient::requireDefinite));
+                kind, Sharing.NONE, List.of(ByteString.copyFrom(key)), value, pending -> pending.thenApply(ShardfenceClient::requireDefinite));
     }
 
     private CompletableFuture<Optional<byte[]>> writeForValue(OperationKind kind, byte[] key, byte[] value) {
@@ -436,7 +438,7 @@ public final class ShardfenceClient implements AutoCloseable {
 
     private <T> CompletableFuture<T> runStep(Step step, Function<DataResult, T> decoder) {
         TagTransaction transaction = new TagTransaction(List.of(step));
-        return runTransaction(transaction, result -> decoder.apply(transaction.getStepResults(result).get(0)));
+        return runTransaction(transaction, step.hasIncrement() ? Sharing.INCREMENTS : Sharing.NONE, result -> decoder.apply(transaction.getStepResults(result).get(0)));
     }
 
     private CompletableFuture<Boolean> writeBatch(WriteBatch batch, List<KeyWatch> watches) {
@@ -444,7 +446,7 @@ public final class ShardfenceClient implements AutoCloseable {
         if (transaction.steps().isEmpty() && watches.isEmpty()) {
             return CompletableFuture.completedFuture(true);
         }
-        return runTransaction(transaction, result -> {
+        return runTransaction(transaction, Sharing.NONE, result -> {
             if (result.equals(TagTransaction.WATCH_FAILED)) {
                 return false;
             }
@@ -453,9 +455,9 @@ public final class ShardfenceClient implements AutoCloseable {
         });
     }
 
-    private <T> CompletableFuture<T> runTransaction(TagTransaction transaction, Function<DataResult, T> decoder) {
+    private <T> CompletableFuture<T> runTransaction(TagTransaction transaction, Sharing sharing, Function<DataResult, T> decoder) {
         return writeInOrder(
-                transaction.getKind(), transaction.listKeys(), transaction.encodeValue(), pending -> pending.thenApply(decoder));
+                transaction.getKind(), sharing, transaction.listKeys(), transaction.encodeValue(), pending -> pending.thenApply(decoder));
     }
 
     private void readRangePages(TagRange.Pager pager, List<Row> rows, CompletableFuture<List<Row>> result) {
@@ -480,6 +482,7 @@ public final class ShardfenceClient implements AutoCloseable {
 
     private <T> CompletableFuture<T> writeInOrder(
             OperationKind kind,
+            Sharing sharing,
             List<ByteString> keys,
             ByteString value,
             Function<CompletableFuture<DataResult>, CompletableFuture<T>> decoder) {
@@ -487,7 +490,7 @@ public final class ShardfenceClient implements AutoCloseable {
                 kind,
                 keys.get(0).size() + value.size(),
                 decoder,
-                (isCancelled, callback) -> writes.addWrite(kind, keys, value, timeoutMs, isCancelled, callback));
+                (isCancelled, callback) -> writes.addWrite(kind, sharing, keys, value, timeoutMs, isCancelled, callback));
     }
 
     /** {@code starter} gets a condition that holds once the returned future is done, whoever has completed it. */

@@ -11,23 +11,36 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 /**
  * Makes operations that share a key take effect in the order in which they were added. For each key it releases one operation at a
- * time, or any number of unconditional SETs, which {@link ClusterClient} keeps in order. All queues have the same order, so
+ * time, or any number that have the same {@link Sharing}. All queues have the same order, so
  * operations with several keys cannot deadlock.
  */
 public final class KeyQueues<T extends KeyQueues.Member> {
     private final Map<ByteString, KeyQueue> queues = new LinkedHashMap<>();
     private final Consumer<T> onRelease;
 
+    /** The operations that may run together with others of their own kind. */
+    public enum Sharing {
+        NONE,
+        /** {@link ClusterClient} keeps unconditional SETs in order by itself. */
+        SETS,
+        /** Increments leave the same row in any order. */
+        INCREMENTS;
+
+        public static Sharing forKind(OperationKind kind) {
+            return kind == OperationKind.OPERATION_KIND_SET ? SETS : NONE;
+        }
+    }
+
     /** An operation that can be queued once. */
     public abstract static class Member {
         final List<ByteString> keys;
-        final boolean isSet;
+        final Sharing sharing;
         int blockedKeyCount;
 
         /** {@code keys} are distinct. */
-        protected Member(OperationKind kind, List<ByteString> keys) {
+        protected Member(Sharing sharing, List<ByteString> keys) {
             this.keys = keys;
-            this.isSet = kind == OperationKind.OPERATION_KIND_SET;
+            this.sharing = sharing;
             this.blockedKeyCount = keys.size();
         }
 
@@ -39,13 +52,13 @@ public final class KeyQueues<T extends KeyQueues.Member> {
     private final class KeyQueue {
         final ArrayDeque<T> waiting = new ArrayDeque<>(1);
         int holderCount;
-        boolean holdersAreSets;
+        Sharing holderSharing = Sharing.NONE;
 
         void grantKey() {
-            while (!waiting.isEmpty() && (holderCount == 0 || (holdersAreSets && waiting.element().isSet))) {
+            while (!waiting.isEmpty() && (holderCount == 0 || (holderSharing != Sharing.NONE && waiting.element().sharing == holderSharing))) {
                 T operation = waiting.remove();
                 holderCount++;
-                holdersAreSets = operation.isSet;
+                holderSharing = operation.sharing;
                 if (--operation.blockedKeyCount == 0) {
                     onRelease.accept(operation);
                 }
@@ -92,10 +105,10 @@ public final class KeyQueues<T extends KeyQueues.Member> {
         return getQueue(key).holderCount == 1;
     }
 
-    /** Removes the first {@code count} waiting operations, which have only this key. Its one holder runs them, and is no longer a SET. */
+    /** Removes the first {@code count} waiting operations, which have only this key. Its one holder runs them, and shares the key with no other. */
     public void absorbWaiting(ByteString key, int count) {
         KeyQueue queue = getQueue(key);
-        queue.holdersAreSets = false;
+        queue.holderSharing = Sharing.NONE;
         for (int index = 0; index < count; index++) {
             queue.waiting.remove();
         }

@@ -164,6 +164,25 @@ class TransactionTest {
         assertThat(readRow()).isEqualTo(encodeText("20"));
     }
 
+    /** The flipped bit turns the stored 10 into 11, which is a valid counter too. */
+    @Test
+    void replicaThatReadsADamagedCounterComputesNothingFromIt() {
+        Step increment = Steps.createIncrement(KEY, 5);
+        runOperation(router, OPERATION_KIND_SET, encodeText("10"));
+        simulation.getCluster().findShardLeader(0).orElseThrow().getStateStore().setReadFault((key, value) -> {
+            byte[] damaged = value.clone();
+            if (ByteString.copyFrom(key).endsWith(KEY)) {
+                damaged[1] ^= 1;
+            }
+            return damaged;
+        });
+
+        DataResult result = runOperation(router, OPERATION_KIND_TRANSACTION, encodeTransaction(increment, null));
+
+        assertThat(getStepValue(increment, result)).isEqualTo(encodeText("15"));
+        assertThat(readRow()).isEqualTo(encodeText("15"));
+    }
+
     @Test
     void retryOfARefusedInsertReturnsTheRow() {
         Step insert = SET_GET.toBuilder().setKind(OPERATION_KIND_SET_IF_ABSENT).build();

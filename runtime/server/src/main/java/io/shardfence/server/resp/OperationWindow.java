@@ -249,7 +249,7 @@ final class OperationWindow {
         private @Nullable Long writeDeadlineNs;
 
         QueuedOperation(OperationKind kind, TagTransaction work, List<ByteString> keys, Consumer<DataResult> callback) {
-            super(kind, keys);
+            super(KeyQueues.Sharing.forKind(kind), keys);
             this.kind = kind;
             this.work = work;
             this.callback = callback;
