@@ -1,9 +1,14 @@
 package io.shardfence.cli.data;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.shardfence.api.data.RangeQuery;
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.api.data.ShardfenceException;
 import io.shardfence.api.data.Watch;
+import io.shardfence.api.data.WriteBatch;
 import io.shardfence.api.local.LocalClusterOptions;
 import io.shardfence.api.local.Ports;
 import io.shardfence.cli.fixture.TestCluster;
@@ -16,11 +21,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import io.shardfence.api.data.WriteBatch;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import redis.clients.jedis.Jedis;
 
 @Timeout(300)
@@ -59,13 +59,23 @@ class JavaTransactionsTest {
         byte[] second = encodeText("{batch}b");
         byte[] absent = encodeText("{batch}c");
 
-        assertThat(client.write(new WriteBatch().delete(absent).setIfAbsent(first, ONE).increment(second, 1).increment(second, 1)).join()).isTrue();
-        assertThat(client.write(new WriteBatch().set(absent, ONE).setIfEqual(second, ONE, ONE)).join()).isFalse();
+        assertThat(client.write(new WriteBatch()
+                                .delete(absent)
+                                .setIfAbsent(first, ONE)
+                                .increment(second, 1)
+                                .increment(second, 1))
+                        .join())
+                .isTrue();
+        assertThat(client.write(new WriteBatch().set(absent, ONE).setIfEqual(second, ONE, ONE))
+                        .join())
+                .isFalse();
         assertInvalid(client.write(new WriteBatch().delete(first).increment(second, Long.MAX_VALUE)), "overflow");
         assertInvalid(client.write(new WriteBatch().delete(first).set(ONE, ONE)), "{tag}");
         Watch watch = client.watch(absent, first).join();
         client.set(first, ONE).join();
-        assertThat(client.writeIfUnchanged(watch, new WriteBatch().delete(second)).join()).isFalse();
+        assertThat(client.writeIfUnchanged(watch, new WriteBatch().delete(second))
+                        .join())
+                .isFalse();
 
         assertThat(client.getAll(List.of(first, second, absent)).join())
                 .map(value -> value.map(bytes -> new String(bytes, UTF_8)).orElse("absent"))
@@ -79,7 +89,8 @@ class JavaTransactionsTest {
         CompletableFuture<Void> reshards = CompletableFuture.runAsync(() -> List.of("0", "1", "2", "3")
                 .forEach(shard -> CLUSTER.runJson(0, "reshard", "--range", "0%..100%", "--to", shard, "--wait")));
         for (long count = 0; !reshards.isDone(); count += 2) {
-            CompletableFuture<Boolean> batch = client.write(new WriteBatch().increment(mirror, 2).increment(counter, 1));
+            CompletableFuture<Boolean> batch =
+                    client.write(new WriteBatch().increment(mirror, 2).increment(counter, 1));
             CompletableFuture<Long> sum = client.increment(counter, 1);
 
             assertThat(batch.join()).isTrue();
@@ -98,24 +109,41 @@ class JavaTransactionsTest {
                 .toList();
 
         assertThat(client.getAndDelete(key).join()).contains(encodeText("501"));
-        assertThat(sums).map(CompletableFuture::join).containsExactlyInAnyOrderElementsOf(IntStream.rangeClosed(2, 501).boxed().toList());
+        assertThat(sums)
+                .map(CompletableFuture::join)
+                .containsExactlyInAnyOrderElementsOf(
+                        IntStream.rangeClosed(2, 501).boxed().toList());
         reset.join();
     }
 
     @Test
     void readsOfATagSpanManyPages() {
-        List<byte[]> keys = IntStream.range(100, 200).mapToObj(index -> encodeText("{range}" + index)).toList();
-        keys.stream().map(key -> client.set(key, Arrays.copyOf(key, 100_000))).toList().forEach(CompletableFuture::join);
+        List<byte[]> keys = IntStream.range(100, 200)
+                .mapToObj(index -> encodeText("{range}" + index))
+                .toList();
+        keys.stream()
+                .map(key -> client.set(key, Arrays.copyOf(key, 100_000)))
+                .toList()
+                .forEach(CompletableFuture::join);
         RangeQuery query = RangeQuery.between(keys.get(10), keys.get(90));
 
-        assertThat(client.readRange(query).join()).map(row -> row.getKey().toByteArray()).containsExactlyElementsOf(keys.subList(10, 90));
-        assertThat(client.readRange(query.reversed().after(keys.get(50)).limit(30).withValues()).join())
+        assertThat(client.readRange(query).join())
+                .map(row -> row.getKey().toByteArray())
+                .containsExactlyElementsOf(keys.subList(10, 90));
+        assertThat(client.readRange(
+                                query.reversed().after(keys.get(50)).limit(30).withValues())
+                        .join())
                 .map(row -> row.getValue().toStringUtf8().trim())
-                .isEqualTo(IntStream.range(0, 30).mapToObj(index -> "{range}" + (149 - index)).toList());
+                .isEqualTo(IntStream.range(0, 30)
+                        .mapToObj(index -> "{range}" + (149 - index))
+                        .toList());
         assertInvalid(client.getAll(keys), "4 MiB");
-        try (Jedis jedis = new Jedis(Ports.LOOPBACK_HOST, CLUSTER.getFirstServer().respPort())) {
+        try (Jedis jedis =
+                new Jedis(Ports.LOOPBACK_HOST, CLUSTER.getFirstServer().respPort())) {
             assertThat(jedis.mget(keys.toArray(byte[][]::new)))
-                    .containsExactlyElementsOf(keys.stream().map(key -> Arrays.copyOf(key, 100_000)).toList());
+                    .containsExactlyElementsOf(keys.stream()
+                            .map(key -> Arrays.copyOf(key, 100_000))
+                            .toList());
         }
     }
 
@@ -123,7 +151,9 @@ class JavaTransactionsTest {
         assertThatThrownBy(result::join)
                 .cause()
                 .hasMessageContaining(reason)
-                .isInstanceOfSatisfying(ShardfenceException.class, failure -> assertThat(failure.getStatus()).isEqualTo(Status.INVALID));
+                .isInstanceOfSatisfying(
+                        ShardfenceException.class,
+                        failure -> assertThat(failure.getStatus()).isEqualTo(Status.INVALID));
     }
 
     private static byte[] encodeText(String text) {

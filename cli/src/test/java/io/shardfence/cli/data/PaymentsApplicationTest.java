@@ -1,5 +1,7 @@
 package io.shardfence.cli.data;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.shardfence.api.local.LocalCluster;
 import io.shardfence.api.local.LocalClusterOptions;
 import io.shardfence.cli.fixture.TestCluster;
@@ -11,20 +13,21 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Runs the manual's sample application, and expects the output that the manual shows. */
 @Timeout(600)
 class PaymentsApplicationTest {
-    private static final LocalClusterOptions OPTIONS =
-            new LocalClusterOptions(3, 3, null, layout -> layout.setShardCount(4).setChunkCount(64));
+    private static final LocalClusterOptions OPTIONS = new LocalClusterOptions(
+            3, 3, null, layout -> layout.setShardCount(4).setChunkCount(64));
 
     @RegisterExtension
     final TestCluster cluster = new TestCluster(OPTIONS);
 
     @Test
     void ledgerIsExactDuringReshardsAndLeaderChanges() throws Exception {
-        String expected = Files.readString(Path.of("../docs/payments.md")).split("```text\n", -1)[1].split("```", -1)[0];
+        String expected = Files.readString(Path.of("../docs/payments.md"))
+                .split("```text\n", -1)[1]
+                .split("```", -1)[0];
         String port = "" + cluster.getFirstServer().respPort();
 
         CompletableFuture<Void> faults = CompletableFuture.runAsync(() -> {

@@ -1,13 +1,14 @@
 package io.shardfence.cli.data;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.shardfence.api.local.Ports;
-import java.io.IOException;
 import java.io.BufferedReader;
+import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 /** Returns replies with their type bytes, which a client library would hide. */
 final class RawRespConnection implements AutoCloseable {

@@ -1,11 +1,18 @@
 package io.shardfence.cli.data;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.api.local.LocalClusterOptions;
 import io.shardfence.api.local.Ports;
 import io.shardfence.cli.fixture.TestCluster;
 import io.shardfence.cli.fixture.Tools;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -16,13 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.net.URI;
 
 /** Monitoring tools read a missing field as 0, so each must report the rows that were written. */
 @Timeout(300)
@@ -59,8 +59,12 @@ class StockToolsTest {
         // Its output is buffered, so a short interval fills the buffer soon.
         Process process = startProcess(output, "redis-cli", "-p", getPort(), "--stat", "-i", "0.01");
         try {
-            TestCluster.waitUntil("a line with the rows", () -> Files.readString(output).lines()
-                    .anyMatch(line -> line.matches("1000 +[0-9.]+[MG] +[1-9] +0 +[1-9][0-9]* \\(\\+[1-9][0-9]*\\) +[1-9][0-9]* *")));
+            TestCluster.waitUntil(
+                    "a line with the rows",
+                    () -> Files.readString(output)
+                            .lines()
+                            .anyMatch(line -> line.matches(
+                                    "1000 +[0-9.]+[MG] +[1-9] +0 +[1-9][0-9]* \\(\\+[1-9][0-9]*\\) +[1-9][0-9]* *")));
         } finally {
             process.destroyForcibly();
         }
@@ -75,7 +79,9 @@ class StockToolsTest {
                 "-redis.addr=" + Ports.LOOPBACK_HOST + ":" + getPort(),
                 "-web.listen-address=" + address);
         try {
-            TestCluster.waitUntil("a scrape with the rows", () -> scrapeMetrics(address).contains("redis_db_keys{db=\"db0\"} 1000\n"));
+            TestCluster.waitUntil(
+                    "a scrape with the rows",
+                    () -> scrapeMetrics(address).contains("redis_db_keys{db=\"db0\"} 1000\n"));
 
             assertThat(scrapeMetrics(address))
                     .contains("redis_up 1\n", "redis_exporter_last_scrape_error{err=\"\"} 0")
@@ -89,7 +95,10 @@ class StockToolsTest {
     private static String scrapeMetrics(String address) throws InterruptedException {
         try {
             return HttpClient.newHttpClient()
-                    .send(HttpRequest.newBuilder(URI.create("http://" + address + "/metrics")).build(), HttpResponse.BodyHandlers.ofString())
+                    .send(
+                            HttpRequest.newBuilder(URI.create("http://" + address + "/metrics"))
+                                    .build(),
+                            HttpResponse.BodyHandlers.ofString())
                     .body();
         } catch (IOException notListening) {
             return "";
@@ -98,7 +107,10 @@ class StockToolsTest {
 
     private static Process startProcess(Path output, String... command) throws IOException {
         command[0] = Tools.findProgram(command[0]);
-        return new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(output.toFile()).start();
+        return new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(output.toFile())
+                .start();
     }
 
     private static String getPort() {

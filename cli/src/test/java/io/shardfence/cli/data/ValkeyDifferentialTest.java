@@ -1,7 +1,10 @@
 package io.shardfence.cli.data;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.shardfence.api.local.LocalClusterOptions;
 import io.shardfence.api.local.Ports;
+import io.shardfence.cli.data.RawRespConnection.Reply;
 import io.shardfence.cli.fixture.TestCluster;
 import io.shardfence.cli.fixture.Tools;
 import java.io.IOException;
@@ -11,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -21,10 +25,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import io.shardfence.cli.data.RawRespConnection.Reply;
-import java.util.regex.Pattern;
 
 /**
  * Sends the same seeded commands to a cluster and to Valkey, and compares the replies. An error may add an explanation to
@@ -36,28 +36,99 @@ class ValkeyDifferentialTest {
 
     /** K is a key of the round's tag, A any key, V a value, and N a valid increment. */
     private static final List<String> QUEUEABLE_COMMANDS = List.of(
-            "GET K", "SET K V", "SET K V", "SET K V NX", "set K V xx", "SET K V GET", "SET K V NX GET", "SET K V GET XX",
-            "SET K V IFEQ V", "SET K V GET IFEQ V", "SET K V KEEPTTL", "SETNX K V", "GETDEL K", "DELIFEQ K V", "INCR K", "DECR K",
-            "INCRBY K N", "DECRBY K N", "MSET K V", "MSET K V K V K V", "MSETNX K V", "MSETNX K V K V", "MGET K", "MGET K K K",
-            "DEL K", "DEL K K", "UNLINK K K", "EXISTS K K K", "TYPE K", "STRLEN K", "TTL K", "PTTL K", "PING", "PING V", "ECHO V", "UNWATCH");
+            "GET K",
+            "SET K V",
+            "SET K V",
+            "SET K V NX",
+            "set K V xx",
+            "SET K V GET",
+            "SET K V NX GET",
+            "SET K V GET XX",
+            "SET K V IFEQ V",
+            "SET K V GET IFEQ V",
+            "SET K V KEEPTTL",
+            "SETNX K V",
+            "GETDEL K",
+            "DELIFEQ K V",
+            "INCR K",
+            "DECR K",
+            "INCRBY K N",
+            "DECRBY K N",
+            "MSET K V",
+            "MSET K V K V K V",
+            "MSETNX K V",
+            "MSETNX K V K V",
+            "MGET K",
+            "MGET K K K",
+            "DEL K",
+            "DEL K K",
+            "UNLINK K K",
+            "EXISTS K K K",
+            "TYPE K",
+            "STRLEN K",
+            "TTL K",
+            "PTTL K",
+            "PING",
+            "PING V",
+            "ECHO V",
+            "UNWATCH");
 
     private static final List<String> OTHER_COMMANDS = List.of(
-            "SET A V", "GET A", "MGET A A A", "DEL A A", "UNLINK A A", "EXISTS A A", "INCRBY A V", "DECRBY A V", "SET K V O O", "SET K V O O O",
-            "SET K V IFEQ V O", "DBSIZE", "SELECT 0", "SELECT 99", "EXEC", "DISCARD", "SCAN 0 TYPE list COUNT 1000", "SCAN 0 TYPE nothing",
-            "SCAN 0 COUNT 0", "SCAN 0 COUNT x", "SCAN 0 COUNT", "SCAN x", "CLIENT SETNAME name", "CLIENT GETNAME", "CONFIG GET maxmemory-policy");
+            "SET A V",
+            "GET A",
+            "MGET A A A",
+            "DEL A A",
+            "UNLINK A A",
+            "EXISTS A A",
+            "INCRBY A V",
+            "DECRBY A V",
+            "SET K V O O",
+            "SET K V O O O",
+            "SET K V IFEQ V O",
+            "DBSIZE",
+            "SELECT 0",
+            "SELECT 99",
+            "EXEC",
+            "DISCARD",
+            "SCAN 0 TYPE list COUNT 1000",
+            "SCAN 0 TYPE nothing",
+            "SCAN 0 COUNT 0",
+            "SCAN 0 COUNT x",
+            "SCAN 0 COUNT",
+            "SCAN x",
+            "CLIENT SETNAME name",
+            "CLIENT GETNAME",
+            "CONFIG GET maxmemory-policy");
 
     private static final List<String> VALUES = List.of(
-            "0", "1", "1", "-1", "7", "", "a", "a", "007", "+1", " 1", "-0", "1.5", "\0\r\n\u00ff",
-            "9223372036854775807", "-9223372036854775808", "9223372036854775808", "x".repeat(20_000));
+            "0",
+            "1",
+            "1",
+            "-1",
+            "7",
+            "",
+            "a",
+            "a",
+            "007",
+            "+1",
+            " 1",
+            "-0",
+            "1.5",
+            "\0\r\n\u00ff",
+            "9223372036854775807",
+            "-9223372036854775808",
+            "9223372036854775808",
+            "x".repeat(20_000));
     private static final List<String> INCREMENTS = List.of("0", "5", "-3", "9223372036854775807");
     private static final List<String> OPTIONS = List.of("NX", "XX", "GET", "IFEQ", "KEEPTTL", "other");
     private static final List<String> TAGS = List.of("a{t}", "{u}", "{u}{t}");
     private static final List<String> SUFFIXES = List.of("", "0", "1", "\u00ff");
-    private static final List<String> PATTERNS = List.of("*", "a{t}*", "{u}?", "{u}*", "*{t}*", "{u}\u00ff*", "a{t}[01]", "a\\{t\\}*", "{u}");
+    private static final List<String> PATTERNS =
+            List.of("*", "a{t}*", "{u}?", "{u}*", "*{t}*", "{u}\u00ff*", "a{t}[01]", "a\\{t\\}*", "{u}");
 
     @RegisterExtension
-    static final TestCluster CLUSTER =
-            new TestCluster(new LocalClusterOptions(1, 1, null, layout -> layout.setReplicaCount(1).setShardCount(3).setChunkCount(16)));
+    static final TestCluster CLUSTER = new TestCluster(new LocalClusterOptions(
+            1, 1, null, layout -> layout.setReplicaCount(1).setShardCount(3).setChunkCount(16)));
 
     @TempDir
     static Path directory;
@@ -74,7 +145,16 @@ class ValkeyDifferentialTest {
     static void startValkey() throws IOException {
         valkeyPort = Ports.findFreeRange(1);
         Path log = directory.resolve("valkey.log");
-        valkeyProcess = new ProcessBuilder(Tools.findProgram("valkey-server"), "--bind", Ports.LOOPBACK_HOST, "--port", "" + valkeyPort, "--save", "", "--databases", "1")
+        valkeyProcess = new ProcessBuilder(
+                        Tools.findProgram("valkey-server"),
+                        "--bind",
+                        Ports.LOOPBACK_HOST,
+                        "--port",
+                        "" + valkeyPort,
+                        "--save",
+                        "",
+                        "--databases",
+                        "1")
                 .directory(directory.toFile())
                 .redirectErrorStream(true)
                 .redirectOutput(log.toFile())
@@ -119,7 +199,10 @@ class ValkeyDifferentialTest {
 
     @Test
     void wrongArgumentCountsAreThoseOfValkey() throws IOException {
-        for (String name : QUEUEABLE_COMMANDS.stream().map(command -> command.split(" ", -1)[0]).distinct().toList()) {
+        for (String name : QUEUEABLE_COMMANDS.stream()
+                .map(command -> command.split(" ", -1)[0])
+                .distinct()
+                .toList()) {
             for (List<String> command = new ArrayList<>(List.of(name)); command.size() < 6; command.add("{t}")) {
                 compareReplies(command);
             }
@@ -148,12 +231,16 @@ class ValkeyDifferentialTest {
             keys.addAll(page.elements().get(1).listTexts());
         } while (!cursor.equals("0"));
 
-        assertThat(keys).as(pattern).containsExactlyInAnyOrderElementsOf(valkey.runCommand("KEYS", pattern).listTexts());
+        assertThat(keys)
+                .as(pattern)
+                .containsExactlyInAnyOrderElementsOf(
+                        valkey.runCommand("KEYS", pattern).listTexts());
     }
 
     /** Valkey has no RANGE, so the expected reply comes from its keys and values. */
     private void compareRange() throws IOException {
-        List<String> command = new ArrayList<>(createCommand("RANGE K K AFTER K WITHVALUES LIMIT " + random.nextInt(1, 4)));
+        List<String> command =
+                new ArrayList<>(createCommand("RANGE K K AFTER K WITHVALUES LIMIT " + random.nextInt(1, 4)));
         boolean reverse = random.nextBoolean();
         Comparator<String> order = reverse ? Comparator.reverseOrder() : Comparator.naturalOrder();
         List<String> keys = valkey.runCommand("KEYS", tag + "*").listTexts().stream()
@@ -186,7 +273,8 @@ class ValkeyDifferentialTest {
     }
 
     private List<String> createCommand(String template) {
-        return Pattern.compile(" ").splitAsStream(template)
+        return Pattern.compile(" ")
+                .splitAsStream(template)
                 .map(word -> switch (word) {
                     case "K" -> tag + pickOne(SUFFIXES);
                     case "A" -> pickOne(List.of("", "u", "{}", "a{t}", "{u}")) + pickOne(SUFFIXES);

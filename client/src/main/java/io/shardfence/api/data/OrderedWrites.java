@@ -1,15 +1,13 @@
 package io.shardfence.api.data;
 
-import io.shardfence.routing.KeyQueues;
-import io.shardfence.routing.KeyQueues.Sharing;
-import java.util.List;
 import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
 import io.shardfence.protocol.env.Scheduler;
 import io.shardfence.protocol.wire.OperationKind;
+import io.shardfence.routing.KeyQueues;
+import io.shardfence.routing.KeyQueues.Sharing;
 import java.util.ArrayDeque;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -75,7 +73,8 @@ final class OrderedWrites {
             callback.accept(new DataResult(DataResult.Status.OVERLOADED, ByteString.EMPTY, reason));
             return;
         }
-        Request request = new Request(kind, keys.get(0), value, scheduler.getNowMs() + timeoutMs, isCancelled, callback);
+        Request request =
+                new Request(kind, keys.get(0), value, scheduler.getNowMs() + timeoutMs, isCancelled, callback);
         waitingBytes += request.getByteCount();
         queues.addOperation(new Write(sharing, keys, request));
         startReleasedWrites();
@@ -91,10 +90,11 @@ final class OrderedWrites {
                 String reason = "an earlier write of the key was pending until the timeout";
                 finishWrite(write, new DataResult(DataResult.Status.UNAVAILABLE, ByteString.EMPTY, reason));
             } else {
-                sender.execute(request.kind(), request.key(), request.value(), timeoutMs, request.isCancelled(), result -> {
-                    finishWrite(write, result);
-                    startReleasedWrites();
-                });
+                sender.execute(
+                        request.kind(), request.key(), request.value(), timeoutMs, request.isCancelled(), result -> {
+                            finishWrite(write, result);
+                            startReleasedWrites();
+                        });
             }
         }
     }

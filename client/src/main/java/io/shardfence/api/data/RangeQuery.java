@@ -5,6 +5,7 @@ import io.shardfence.protocol.Limits;
 import io.shardfence.routing.TagRange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /** The rows of one {@code {tag}} in the order of their keys, for {@link ShardfenceClient#readRange}. It is immutable. */
 public final class RangeQuery {
     private final TagRange range;
@@ -15,7 +16,8 @@ public final class RangeQuery {
     private RangeQuery(TagRange range, @Nullable ByteString after, long maxRowCount, boolean returnsValues) {
         for (ByteString key : List.of(range.from(), range.to(), after == null ? range.to() : after)) {
             if (!range.hasSameTag(key) || key.size() > Limits.MAX_KEY_BYTES) {
-                throw new IllegalArgumentException("the keys of a range must have the same {tag}, and at most " + Limits.MAX_KEY_BYTES + " bytes");
+                throw new IllegalArgumentException(
+                        "the keys of a range must have the same {tag}, and at most " + Limits.MAX_KEY_BYTES + " bytes");
             }
         }
         if (maxRowCount < 1) {
@@ -29,7 +31,8 @@ public final class RangeQuery {
 
     /** Selects the keys from {@code from}, inclusive, to {@code to}, exclusive. */
     public static RangeQuery between(byte[] from, byte[] to) {
-        return new RangeQuery(new TagRange(ByteString.copyFrom(from), ByteString.copyFrom(to), false), null, Long.MAX_VALUE, false);
+        return new RangeQuery(
+                new TagRange(ByteString.copyFrom(from), ByteString.copyFrom(to), false), null, Long.MAX_VALUE, false);
     }
 
     /** Begins after {@code key} in the query's direction. Pass the last key of a result to read on. */
@@ -42,7 +45,8 @@ public final class RangeQuery {
     }
 
     public RangeQuery reversed() {
-        return new RangeQuery(new TagRange(range.from(), range.to(), !range.reverse()), after, maxRowCount, returnsValues);
+        return new RangeQuery(
+                new TagRange(range.from(), range.to(), !range.reverse()), after, maxRowCount, returnsValues);
     }
 
     public RangeQuery withValues() {

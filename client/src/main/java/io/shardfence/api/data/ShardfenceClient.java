@@ -1,14 +1,5 @@
 package io.shardfence.api.data;
 
-import io.shardfence.protocol.wire.Step;
-import io.shardfence.protocol.Steps;
-import io.shardfence.protocol.Transactions;
-import io.shardfence.protocol.wire.KeyWatch;
-import io.shardfence.routing.TagRange;
-import io.shardfence.routing.TagTransaction;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.stream.Stream;
 import static io.shardfence.api.admin.Timeouts.clampTimeout;
 
 import com.google.protobuf.ByteString;
@@ -16,14 +7,16 @@ import io.shardfence.api.data.RequestTracker.Failure;
 import io.shardfence.client.DataResult;
 import io.shardfence.client.DataResult.Status;
 import io.shardfence.config.ClusterFile;
-import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.Steps;
+import io.shardfence.protocol.Transactions;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.AppliedEntry;
 import io.shardfence.protocol.wire.BackupQuery;
 import io.shardfence.protocol.wire.CheckEntries;
 import io.shardfence.protocol.wire.ChunkRange;
+import io.shardfence.protocol.wire.KeyWatch;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
@@ -32,6 +25,7 @@ import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.SalvageRows;
 import io.shardfence.protocol.wire.ShardEntryId;
 import io.shardfence.protocol.wire.ShardQueryReply;
+import io.shardfence.protocol.wire.Step;
 import io.shardfence.protocol.wire.TakeCut;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.routing.ClusterClient;
@@ -40,9 +34,13 @@ import io.shardfence.routing.KeyQueues.Sharing;
 import io.shardfence.routing.ObservedEntries;
 import io.shardfence.routing.QueryResult;
 import io.shardfence.routing.SnapshotSink;
+import io.shardfence.routing.TagRange;
+import io.shardfence.routing.TagTransaction;
 import io.shardfence.transport.EventLoopRuntime;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -52,7 +50,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
  * Reads and writes rows, sending each operation straight to the leader of its shard. Share one instance between all
@@ -217,7 +215,9 @@ public final class ShardfenceClient implements AutoCloseable {
                 .map(key -> Steps.createStep(OperationKind.OPERATION_KIND_GET, ByteString.copyFrom(key)))
                 .toList());
         return execute(read.getKind(), read.getFirstKey(), read.encodeValue())
-                .thenApply(result -> read.getStepResults(result).stream().map(ShardfenceClient::decodeValue).toList());
+                .thenApply(result -> read.getStepResults(result).stream()
+                        .map(ShardfenceClient::decodeValue)
+                        .toList());
     }
 
     /** Completes with all rows that {@code query} selects. Their values are empty unless it asks for them. */
@@ -229,16 +229,21 @@ public final class ShardfenceClient implements AutoCloseable {
 
     /** Completes with an estimate of the number of rows in the cluster. */
     public CompletableFuture<Long> estimateRowCount() {
-        return submitQuery(callback -> client.estimateRowCount(timeoutMs, callback)).thenApply(ShardQueryReply::getRowCount);
+        return submitQuery(callback -> client.estimateRowCount(timeoutMs, callback))
+                .thenApply(ShardQueryReply::getRowCount);
     }
 
     /** Begins a compare-and-set on keys of one {@code {tag}}. Read the rows after this future has completed, and then write with the watch. */
     public CompletableFuture<Watch> watch(byte[] key, byte[]... otherKeys) {
-        List<ByteString> keys = Stream.concat(Stream.of(key), Arrays.stream(otherKeys)).map(ByteString::copyFrom).toList();
+        List<ByteString> keys = Stream.concat(Stream.of(key), Arrays.stream(otherKeys))
+                .map(ByteString::copyFrom)
+                .toList();
         return execute(OperationKind.OPERATION_KIND_WATCH, keys.get(0), ByteString.EMPTY)
                 .thenApply(result -> {
                     requireDefinite(result);
-                    return new Watch(keys.stream().map(watchedKey -> TagTransaction.createWatch(watchedKey, result)).toList());
+                    return new Watch(keys.stream()
+                            .map(watchedKey -> TagTransaction.createWatch(watchedKey, result))
+                            .toList());
                 });
     }
 
@@ -257,7 +262,8 @@ public final class ShardfenceClient implements AutoCloseable {
 
     /** As {@link #setIfUnchanged}. It completes with true also if there was no row to delete. */
     public CompletableFuture<Boolean> deleteIfUnchanged(Watch watch) {
-        return writeIfUnchanged(watch, new WriteBatch().delete(watch.getFirstKey().toByteArray()));
+        return writeIfUnchanged(
+                watch, new WriteBatch().delete(watch.getFirstKey().toByteArray()));
     }
 
     /** Reads a page of keys. A scan from {@link KeyPage#FIRST} returns each key that exists throughout exactly once. */
@@ -428,7 +434,11 @@ public final class ShardfenceClient implements AutoCloseable {
 
     private CompletableFuture<Boolean> writeForMatch(OperationKind kind, byte[] key, ByteString value) {
         return writeInOrder(
-                kind, Sharing.NONE, List.of(ByteString.copyFrom(key)), value, pending -> pending.thenApply(ShardfenceClient::requireDefinite));
+                kind,
+                Sharing.NONE,
+                List.of(ByteString.copyFrom(key)),
+                value,
+                pending -> pending.thenApply(ShardfenceClient::requireDefinite));
     }
 
     private CompletableFuture<Optional<byte[]>> writeForValue(OperationKind kind, byte[] key, byte[] value) {
@@ -438,7 +448,10 @@ public final class ShardfenceClient implements AutoCloseable {
 
     private <T> CompletableFuture<T> runStep(Step step, Function<DataResult, T> decoder) {
         TagTransaction transaction = new TagTransaction(List.of(step));
-        return runTransaction(transaction, step.hasIncrement() ? Sharing.INCREMENTS : Sharing.NONE, result -> decoder.apply(transaction.getStepResults(result).get(0)));
+        return runTransaction(
+                transaction,
+                step.hasIncrement() ? Sharing.INCREMENTS : Sharing.NONE,
+                result -> decoder.apply(transaction.getStepResults(result).get(0)));
     }
 
     private CompletableFuture<Boolean> writeBatch(WriteBatch batch, List<KeyWatch> watches) {
@@ -455,9 +468,14 @@ public final class ShardfenceClient implements AutoCloseable {
         });
     }
 
-    private <T> CompletableFuture<T> runTransaction(TagTransaction transaction, Sharing sharing, Function<DataResult, T> decoder) {
+    private <T> CompletableFuture<T> runTransaction(
+            TagTransaction transaction, Sharing sharing, Function<DataResult, T> decoder) {
         return writeInOrder(
-                transaction.getKind(), sharing, transaction.listKeys(), transaction.encodeValue(), pending -> pending.thenApply(decoder));
+                transaction.getKind(),
+                sharing,
+                transaction.listKeys(),
+                transaction.encodeValue(),
+                pending -> pending.thenApply(decoder));
     }
 
     private void readRangePages(TagRange.Pager pager, List<Row> rows, CompletableFuture<List<Row>> result) {
@@ -465,7 +483,8 @@ public final class ShardfenceClient implements AutoCloseable {
             result.complete(rows);
             return;
         }
-        var unused = submitQuery(callback -> client.scanKeys(pager.createRequest(Integer.MAX_VALUE), timeoutMs, callback))
+        var unused = submitQuery(
+                        callback -> client.scanKeys(pager.createRequest(Integer.MAX_VALUE), timeoutMs, callback))
                 .thenAccept(page -> {
                     rows.addAll(pager.acceptPage(page));
                     readRangePages(pager, rows, result);
@@ -490,7 +509,8 @@ public final class ShardfenceClient implements AutoCloseable {
                 kind,
                 keys.get(0).size() + value.size(),
                 decoder,
-                (isCancelled, callback) -> writes.addWrite(kind, sharing, keys, value, timeoutMs, isCancelled, callback));
+                (isCancelled, callback) ->
+                        writes.addWrite(kind, sharing, keys, value, timeoutMs, isCancelled, callback));
     }
 
     /** {@code starter} gets a condition that holds once the returned future is done, whoever has completed it. */

@@ -3,6 +3,7 @@ package io.shardfence.api.data;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.wire.KeyWatch;
 import java.util.List;
+
 /** Some keys of one {@code {tag}} as of one moment, from {@link ShardfenceClient#watch}. It holds no resource, so it needs no release. */
 public final class Watch {
     final List<KeyWatch> keys;

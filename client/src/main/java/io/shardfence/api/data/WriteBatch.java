@@ -1,11 +1,12 @@
 package io.shardfence.api.data;
 
 import com.google.protobuf.ByteString;
-import io.shardfence.protocol.wire.Step;
 import io.shardfence.protocol.Steps;
 import io.shardfence.protocol.wire.OperationKind;
+import io.shardfence.protocol.wire.Step;
 import java.util.ArrayList;
 import java.util.List;
+
 /**
  * Writes to keys of one {@code {tag}}, for {@link ShardfenceClient#write}. They take effect in order and at one instant, and only if
  * the conditions of all of them hold. It copies the arrays that it is given, and is not thread-safe.
@@ -26,7 +27,8 @@ public final class WriteBatch {
     }
 
     public WriteBatch setIfEqual(byte[] key, byte[] expectedValue, byte[] value) {
-        return addStep(beginStep(OperationKind.OPERATION_KIND_SET, key, value).setExpectedValue(ByteString.copyFrom(expectedValue)));
+        return addStep(beginStep(OperationKind.OPERATION_KIND_SET, key, value)
+                .setExpectedValue(ByteString.copyFrom(expectedValue)));
     }
 
     /** Has no condition: the row may be absent. */
@@ -36,7 +38,8 @@ public final class WriteBatch {
     }
 
     public WriteBatch deleteIfEqual(byte[] key, byte[] expectedValue) {
-        return addStep(beginStep(OperationKind.OPERATION_KIND_DELETE, key, new byte[0]).setExpectedValue(ByteString.copyFrom(expectedValue)));
+        return addStep(beginStep(OperationKind.OPERATION_KIND_DELETE, key, new byte[0])
+                .setExpectedValue(ByteString.copyFrom(expectedValue)));
     }
 
     /** See {@link ShardfenceClient#increment}. If it fails, the batch has no effect. */

@@ -1,10 +1,11 @@
 package io.shardfence.protocol;
 
 import com.google.protobuf.ByteString;
-import io.shardfence.protocol.wire.Step;
 import io.shardfence.protocol.wire.OperationKind;
+import io.shardfence.protocol.wire.Step;
 import java.util.List;
 import java.util.stream.IntStream;
+
 /** Creates and classifies the steps of a transaction. */
 public final class Steps {
     private Steps() {}
@@ -52,7 +53,8 @@ public final class Steps {
 
     /** Returns whether {@code step} leaves the same row whatever was there before, and returns no value. */
     public static boolean isUnconditional(Step step) {
-        return (step.getKind() == OperationKind.OPERATION_KIND_SET || step.getKind() == OperationKind.OPERATION_KIND_DELETE)
+        return (step.getKind() == OperationKind.OPERATION_KIND_SET
+                        || step.getKind() == OperationKind.OPERATION_KIND_DELETE)
                 && !needsValue(step)
                 && !step.getJoinsPrevious();
     }

@@ -1,9 +1,9 @@
 package io.shardfence.protocol;
 
 import com.google.protobuf.ByteString;
-import io.shardfence.protocol.wire.Step;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.Row;
+import io.shardfence.protocol.wire.Step;
 import io.shardfence.protocol.wire.StepOutcome;
 import io.shardfence.protocol.wire.StepResult;
 import io.shardfence.protocol.wire.Transaction;
@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The result of a transaction and the rows that it leaves. Computing them changes nothing, so a shard can still refuse the
  * transaction as a whole. Every replica must compute the same from the same rows.
@@ -49,7 +50,9 @@ public final class TransactionRun {
 
     /** Returns the size of {@link #encodeResult}, or a lower bound if that is above every limit. */
     public long getResultBytes() {
-        return returnedBytes > Limits.MAX_MESSAGE_BYTES ? returnedBytes : result.build().getSerializedSize();
+        return returnedBytes > Limits.MAX_MESSAGE_BYTES
+                ? returnedBytes
+                : result.build().getSerializedSize();
     }
 
     public ByteString encodeResult() {

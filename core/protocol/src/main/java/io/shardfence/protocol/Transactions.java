@@ -2,17 +2,18 @@ package io.shardfence.protocol;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
-import io.shardfence.protocol.wire.Step;
 import io.shardfence.protocol.wire.KeyWatch;
 import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.ResultCode;
+import io.shardfence.protocol.wire.Step;
 import io.shardfence.protocol.wire.Transaction;
 import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+
 /** The rules of a {@link Transaction} that routers and shards share. See journal/decisions/tag-transactions.md. */
 public final class Transactions {
     /** One value of the largest size, and the framing of the most steps. */
@@ -23,7 +24,8 @@ public final class Transactions {
     private Transactions() {}
 
     public static boolean isTransaction(OperationKind kind) {
-        return kind == OperationKind.OPERATION_KIND_TRANSACTION || kind == OperationKind.OPERATION_KIND_READ_TRANSACTION;
+        return kind == OperationKind.OPERATION_KIND_TRANSACTION
+                || kind == OperationKind.OPERATION_KIND_READ_TRANSACTION;
     }
 
     /** Returns the transaction of a valid {@code operation}, or an empty one if the operation has another kind. */
@@ -81,7 +83,8 @@ public final class Transactions {
         long position = Positions.hashKey(key);
         for (Step step : transaction.getStepsList()) {
             String violation = findKeyViolation(step.getKey(), position);
-            int valueBytes = Math.max(step.getValue().size(), step.getExpectedValue().size());
+            int valueBytes =
+                    Math.max(step.getValue().size(), step.getExpectedValue().size());
             if (violation != null) {
                 return violation;
             } else if (valueBytes > Limits.MAX_VALUE_BYTES) {
@@ -102,7 +105,8 @@ public final class Transactions {
             return "a transaction has at most " + Limits.MAX_STEP_COUNT + " key arguments";
         }
         return countReadValues(transaction) > Limits.MAX_READ_VALUE_COUNT
-                ? "a transaction reads, compares or increments the values of at most " + Limits.MAX_READ_VALUE_COUNT + " keys"
+                ? "a transaction reads, compares or increments the values of at most " + Limits.MAX_READ_VALUE_COUNT
+                        + " keys"
                 : null;
     }
 

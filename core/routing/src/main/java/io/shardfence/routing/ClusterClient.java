@@ -3,7 +3,6 @@ package io.shardfence.routing;
 import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
 import io.shardfence.protocol.DataRelays;
-import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Transactions;
 import io.shardfence.protocol.env.Endpoint;
 import io.shardfence.protocol.env.Environment;

@@ -1,7 +1,5 @@
 package io.shardfence.routing;
 
-import io.shardfence.protocol.wire.Transaction;
-import java.util.Objects;
 import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
 import io.shardfence.client.DataResult.Status;
@@ -17,11 +15,13 @@ import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.Result;
 import io.shardfence.protocol.wire.ResultCode;
+import io.shardfence.protocol.wire.Transaction;
 import io.shardfence.protocol.wire.WriteId;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -111,15 +111,17 @@ final class DataOperations {
             long timeoutMs,
             BooleanSupplier isCancelled,
             Consumer<DataResult> callback) {
-        Transaction transaction =
-                Transactions.isTransaction(kind) ? Transactions.parseTransaction(value) : Transaction.getDefaultInstance();
+        Transaction transaction = Transactions.isTransaction(kind)
+                ? Transactions.parseTransaction(value)
+                : Transaction.getDefaultInstance();
         DataResult refusal = checkAdmission(kind, key, value, transaction);
         if (refusal != null) {
             env.scheduler().defer(() -> callback.accept(refusal));
             return () -> {};
         }
         long nowMs = env.scheduler().getNowMs();
-        PendingOperation operation = new PendingOperation(caller, kind, key, value, Objects.requireNonNull(transaction), nowMs, timeoutMs, callback);
+        PendingOperation operation = new PendingOperation(
+                caller, kind, key, value, Objects.requireNonNull(transaction), nowMs, timeoutMs, callback);
         operation.maxValueBytes = maxValueBytes;
         operation.isCancelledByCaller = isCancelled;
         int node = leaders.getLeader(routes.getOwner(operation.position));
@@ -274,9 +276,12 @@ final class DataOperations {
         }
     }
 
-    private @Nullable DataResult checkAdmission(OperationKind kind, ByteString key, ByteString value, @Nullable Transaction transaction) {
+    private @Nullable DataResult checkAdmission(
+            OperationKind kind, ByteString key, ByteString value, @Nullable Transaction transaction) {
         if (Transactions.isTransaction(kind)) {
-            String violation = transaction == null ? "the transaction is malformed" : Transactions.findViolation(kind, key, transaction);
+            String violation = transaction == null
+                    ? "the transaction is malformed"
+                    : Transactions.findViolation(kind, key, transaction);
             if (violation != null) {
                 return DataResult.createFailure(Status.INVALID, violation);
             }
@@ -288,7 +293,8 @@ final class DataOperations {
         if (value.size() > Transactions.getMaxValueBytes(kind)) {
             return DataResult.createFailure(
                     Status.INVALID,
-                    (Transactions.isTransaction(kind) ? "transaction of " : "value of ") + value.size() + " bytes exceeds the limit of " + Transactions.getMaxValueBytes(kind));
+                    (Transactions.isTransaction(kind) ? "transaction of " : "value of ") + value.size()
+                            + " bytes exceeds the limit of " + Transactions.getMaxValueBytes(kind));
         }
         if (getPendingCount() >= MAX_PENDING_OPERATIONS
                 || pendingBytes + key.size() + value.size() > MAX_PENDING_BYTES) {

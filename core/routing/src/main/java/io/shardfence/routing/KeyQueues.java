@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+
 /**
  * Makes operations that share a key take effect in the order in which they were added. For each key it releases one operation at a
  * time, or any number that have the same {@link Sharing}. All queues have the same order, so
@@ -55,7 +56,9 @@ public final class KeyQueues<T extends KeyQueues.Member> {
         Sharing holderSharing = Sharing.NONE;
 
         void grantKey() {
-            while (!waiting.isEmpty() && (holderCount == 0 || (holderSharing != Sharing.NONE && waiting.element().sharing == holderSharing))) {
+            while (!waiting.isEmpty()
+                    && (holderCount == 0
+                            || (holderSharing != Sharing.NONE && waiting.element().sharing == holderSharing))) {
                 T operation = waiting.remove();
                 holderCount++;
                 holderSharing = operation.sharing;

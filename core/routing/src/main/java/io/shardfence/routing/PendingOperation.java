@@ -1,10 +1,7 @@
 package io.shardfence.routing;
 
-import com.google.protobuf.InvalidProtocolBufferException;
-import io.shardfence.protocol.wire.Transaction;
-import io.shardfence.protocol.wire.TransactionResult;
-import java.util.List;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.shardfence.client.DataResult;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.RowChecksums;
@@ -12,7 +9,10 @@ import io.shardfence.protocol.Transactions;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.Result;
 import io.shardfence.protocol.wire.ResultCode;
+import io.shardfence.protocol.wire.Transaction;
+import io.shardfence.protocol.wire.TransactionResult;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -139,7 +139,12 @@ final class PendingOperation {
                     .allMatch(step -> step.getIndex() >= 0
                             && step.getIndex() < transaction.getStepsCount()
                             && (!step.hasValue()
-                                    || matchesChecksum(transaction.getSteps(step.getIndex()).getKey(), step.getValue(), step.getChecksum())));
+                                    || matchesChecksum(
+                                            transaction
+                                                    .getSteps(step.getIndex())
+                                                    .getKey(),
+                                            step.getValue(),
+                                            step.getChecksum())));
         } catch (InvalidProtocolBufferException e) {
             return false;
         }

@@ -8,6 +8,7 @@ import io.shardfence.protocol.wire.ShardQueryReply;
 import io.shardfence.protocol.wire.Topology;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+
 /** One estimate of the cluster's rows. A large cluster is extrapolated from a sample of its shards, so the cost is bounded. */
 final class RowCountEstimate {
     private static final int MAX_SHARD_COUNT = 64;
@@ -28,13 +29,15 @@ final class RowCountEstimate {
     }
 
     /** The result has the estimate as its {@code row_count}. The same shards are asked each time, so that it changes smoothly. */
-    static void estimateRowCount(ShardQueries queries, Topology topology, long timeoutMs, Consumer<QueryResult> callback) {
+    static void estimateRowCount(
+            ShardQueries queries, Topology topology, long timeoutMs, Consumer<QueryResult> callback) {
         int shardCount = topology.getShardsCount();
         int queryCount = Math.min(shardCount, MAX_SHARD_COUNT);
         RowCountEstimate estimate = new RowCountEstimate(queryCount, queryCount < shardCount, callback);
         for (int index = 0; index < queryCount; index++) {
             ShardQuery.Builder query = ShardQuery.newBuilder()
-                    .setShard(topology.getShards(index * shardCount / queryCount).getId())
+                    .setShard(
+                            topology.getShards(index * shardCount / queryCount).getId())
                     .setListChunks(ListChunks.newBuilder().setCountsRows(true));
             queries.sendToLeader(query, timeoutMs, estimate::addResult);
         }

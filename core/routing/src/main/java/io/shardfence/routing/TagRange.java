@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /** The keys of one {@code {tag}} from {@code from}, inclusive, to {@code to}, exclusive, in the order of their unsigned bytes. */
 public record TagRange(ByteString from, ByteString to, boolean reverse) {
     private static final Comparator<ByteString> KEY_ORDER = ByteString.unsignedLexicographicalComparator();
@@ -54,7 +55,9 @@ public record TagRange(ByteString from, ByteString to, boolean reverse) {
 
         public ScanKeys createRequest(int maxKeyCount) {
             return ScanKeys.newBuilder()
-                    .setFrom(RowCursor.newBuilder().setPosition(Positions.hashKey(range.from)).setKey(startKey))
+                    .setFrom(RowCursor.newBuilder()
+                            .setPosition(Positions.hashKey(range.from))
+                            .setKey(startKey))
                     .setEndKey(endKey)
                     .setMaxKeyCount((int) Math.min(maxKeyCount, remainingCount))
                     .setReturnsValues(returnsValues)

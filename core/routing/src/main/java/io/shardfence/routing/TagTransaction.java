@@ -3,19 +3,20 @@ package io.shardfence.routing;
 import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
 import io.shardfence.client.DataResult.Status;
-import io.shardfence.protocol.wire.Step;
 import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.RowChecksums;
 import io.shardfence.protocol.Steps;
 import io.shardfence.protocol.Transactions;
 import io.shardfence.protocol.wire.KeyWatch;
 import io.shardfence.protocol.wire.OperationKind;
+import io.shardfence.protocol.wire.Step;
 import io.shardfence.protocol.wire.StepResult;
 import io.shardfence.protocol.wire.Transaction;
 import io.shardfence.protocol.wire.TransactionResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+
 /**
  * Reads and writes of keys that share a {@code {tag}}, which take effect in order and at one instant. It must have a step or a
  * watch. See journal/decisions/tag-transactions.md.
@@ -31,7 +32,8 @@ public record TagTransaction(List<Step> steps, List<KeyWatch> watches) {
 
     /** The result of a transaction that was not applied, because of {@link Transactions#getMaxResultBytes}. */
     public static final DataResult RESULT_TOO_LARGE = DataResult.createFailure(
-            Status.INVALID, "the returned values exceed the limit of 1 MiB for a transaction, or 4 MiB for a read of one {tag}");
+            Status.INVALID,
+            "the returned values exceed the limit of 1 MiB for a transaction, or 4 MiB for a read of one {tag}");
 
     private static final DataResult MATCH = new DataResult(Status.OK, ByteString.EMPTY, "");
     private static final DataResult NO_MATCH = new DataResult(Status.NO_MATCH, ByteString.EMPTY, "");
@@ -67,7 +69,9 @@ public record TagTransaction(List<Step> steps, List<KeyWatch> watches) {
     public List<ByteString> listKeys() {
         return steps.size() + watches.size() == 1
                 ? List.of(getFirstKey())
-                : Stream.concat(steps.stream().map(Step::getKey), watches.stream().map(KeyWatch::getKey))
+                : Stream.concat(
+                                steps.stream().map(Step::getKey),
+                                watches.stream().map(KeyWatch::getKey))
                         .distinct()
                         .toList();
     }
@@ -78,7 +82,9 @@ public record TagTransaction(List<Step> steps, List<KeyWatch> watches) {
         for (Step step : steps) {
             transaction.addSteps(
                     Steps.isWrite(step)
-                            ? step.toBuilder().setChecksum(RowChecksums.computeChecksum(step.getKey(), step.getValue())).build()
+                            ? step.toBuilder()
+                                    .setChecksum(RowChecksums.computeChecksum(step.getKey(), step.getValue()))
+                                    .build()
                             : step);
         }
         return transaction.build().toByteString();
@@ -106,7 +112,10 @@ public record TagTransaction(List<Step> steps, List<KeyWatch> watches) {
     /** See {@link Transactions#isFullyWatched}. */
     public boolean isFullyWatched() {
         return !watches.isEmpty()
-                && Transactions.isFullyWatched(Transaction.newBuilder().addAllSteps(steps).addAllWatches(watches).build());
+                && Transactions.isFullyWatched(Transaction.newBuilder()
+                        .addAllSteps(steps)
+                        .addAllWatches(watches)
+                        .build());
     }
 
     /**
@@ -119,7 +128,8 @@ public record TagTransaction(List<Step> steps, List<KeyWatch> watches) {
         }
         List<DataResult> results = new ArrayList<>(steps.size());
         steps.forEach(step -> results.add(step.getReturnsValue() ? NO_MATCH : MATCH));
-        for (StepResult step : Protos.parseAliased(TransactionResult.parser(), result.value()).getStepsList()) {
+        for (StepResult step :
+                Protos.parseAliased(TransactionResult.parser(), result.value()).getStepsList()) {
             results.set(step.getIndex(), convertResult(step));
         }
         return results;
@@ -136,7 +146,8 @@ public record TagTransaction(List<Step> steps, List<KeyWatch> watches) {
     /** Only a write can be UNKNOWN. */
     private static DataResult adaptFailure(Step step, DataResult failure) {
         return failure.status() == Status.UNKNOWN && !Steps.isWrite(step)
-                ? DataResult.createFailure(Status.UNAVAILABLE, "the read ran together with a write: " + failure.reason())
+                ? DataResult.createFailure(
+                        Status.UNAVAILABLE, "the read ran together with a write: " + failure.reason())
                 : failure;
     }
 }

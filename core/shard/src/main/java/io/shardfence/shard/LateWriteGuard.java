@@ -1,15 +1,11 @@
 package io.shardfence.shard;
 
-import io.shardfence.protocol.Transactions;
-import io.shardfence.protocol.wire.KeyWatch;
-import java.util.LinkedHashSet;
-import java.util.Objects;
-import java.util.Set;
-import java.util.stream.Stream;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.RecentWrites;
+import io.shardfence.protocol.Transactions;
 import io.shardfence.protocol.env.Tracer;
+import io.shardfence.protocol.wire.KeyWatch;
 import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.Result;
 import io.shardfence.protocol.wire.ResultCode;
@@ -19,10 +15,13 @@ import io.shardfence.shard.state.ShardProbe;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.ObjLongConsumer;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
  * Keeps a write that its caller has abandoned from entering a log after that caller's next write of the key.
@@ -77,7 +76,9 @@ final class LateWriteGuard {
                     : List.of(pending.operation().getKey());
             this.keys = transaction.getWatchesCount() == 0
                     ? writtenKeys
-                    : Stream.concat(writtenKeys.stream(), transaction.getWatchesList().stream().map(KeyWatch::getKey))
+                    : Stream.concat(
+                                    writtenKeys.stream(),
+                                    transaction.getWatchesList().stream().map(KeyWatch::getKey))
                             .distinct()
                             .toList();
             this.arrivalTime = arrivalTime;
@@ -206,7 +207,8 @@ final class LateWriteGuard {
             queue.remove(attempt);
             if (queue.isEmpty()) {
                 queues.remove(key);
-            } else if (wasFirst && ++queue.element().leadingCount == queue.element().keys.size()) {
+            } else if (wasFirst
+                    && ++queue.element().leadingCount == queue.element().keys.size()) {
                 successors.add(queue.element());
             }
         }
@@ -229,7 +231,8 @@ final class LateWriteGuard {
         for (ByteString key : attempt.keys) {
             if (queues.containsKey(key)
                     || attempt.confirmedTime
-                            < recentWrites.getConflictTime(Positions.hashWholeKey(key), write.getSession(), write.getSequence())) {
+                            < recentWrites.getConflictTime(
+                                    Positions.hashWholeKey(key), write.getSession(), write.getSequence())) {
                 return false;
             }
         }
@@ -258,7 +261,11 @@ final class LateWriteGuard {
         }
         for (ByteString key : attempt.writtenKeys) {
             recentWrites.addWrite(
-                    Positions.hashWholeKey(key), write.getSession(), write.getSequence(), attempt.arrivalTime, passTime);
+                    Positions.hashWholeKey(key),
+                    write.getSession(),
+                    write.getSequence(),
+                    attempt.arrivalTime,
+                    passTime);
         }
         attempt.onPass.accept(attempt.pending, passTime);
     }

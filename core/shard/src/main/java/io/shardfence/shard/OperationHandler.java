@@ -1,9 +1,9 @@
 package io.shardfence.shard;
 
-import io.shardfence.protocol.Steps;
 import io.shardfence.protocol.Disputes;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.RowChecksums;
+import io.shardfence.protocol.Steps;
 import io.shardfence.protocol.Transactions;
 import io.shardfence.protocol.UnknownFields;
 import io.shardfence.protocol.env.DeferredTask;
@@ -16,7 +16,6 @@ import io.shardfence.protocol.wire.Result;
 import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.ShardEntry;
-import io.shardfence.protocol.wire.Transaction;
 import io.shardfence.raft.Replica;
 import io.shardfence.shard.state.Access;
 import io.shardfence.shard.state.Extent;
@@ -27,7 +26,6 @@ import io.shardfence.shard.state.WriteActions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -196,7 +194,8 @@ final class OperationHandler {
 
     private static boolean mayAddRow(Operation write) {
         return Transactions.isTransaction(write.getKind())
-                ? Transactions.decodeTransaction(write).getStepsList().stream().anyMatch(step -> Steps.isWrite(step) && step.getKind() != OperationKind.OPERATION_KIND_DELETE)
+                ? Transactions.decodeTransaction(write).getStepsList().stream()
+                        .anyMatch(step -> Steps.isWrite(step) && step.getKind() != OperationKind.OPERATION_KIND_DELETE)
                 : write.getKind() != OperationKind.OPERATION_KIND_DELETE;
     }
 
@@ -266,7 +265,8 @@ final class OperationHandler {
             firstPassTime = passTime;
         }
         writes.add(pending);
-        writeBytes += READ_VALUE_BYTES * Transactions.countReadValues(Transactions.decodeTransaction(pending.operation()));
+        writeBytes +=
+                READ_VALUE_BYTES * Transactions.countReadValues(Transactions.decodeTransaction(pending.operation()));
         writeBytes += WRITE_OVERHEAD_BYTES + pending.getByteCount();
         if (writeBytes >= MAX_ENTRY_BYTES) {
             proposeWrites();

@@ -75,7 +75,11 @@ final class QueryHandler {
     void handleQuery(int peer, ShardQuery query) {
         Consumer<ShardQueryReply.Builder> respond = reply -> sendReply(server, peer, query, reply);
         switch (query.getQueryCase()) {
-            case LIST_CHUNKS -> readLinearizably(peer, query, () -> respond.accept(query.getListChunks().getCountsRows() ? countRows() : listChunks()));
+            case LIST_CHUNKS ->
+                readLinearizably(
+                        peer,
+                        query,
+                        () -> respond.accept(query.getListChunks().getCountsRows() ? countRows() : listChunks()));
             case CHECK_ENTRIES ->
                 readLinearizably(peer, query, () -> respond.accept(checkEntries(query.getCheckEntries())));
             case OPEN_SNAPSHOT ->
@@ -258,9 +262,12 @@ final class QueryHandler {
 
     private void scanServedKeys(ScanKeys request, int start, Consumer<ShardQueryReply.Builder> respond) {
         // A frozen chunk may already belong to its recipient, so the scan ends before it.
-        int end = request.hasEndKey() ? start + 1 : state.getCopies()
-                .findNextFrozenChunk(
-                        start, state.getOwnership().findOwnedEnd(start, start + MAX_SCAN_CHUNKS, MAX_SCAN_EXTENTS));
+        int end = request.hasEndKey()
+                ? start + 1
+                : state.getCopies()
+                        .findNextFrozenChunk(
+                                start,
+                                state.getOwnership().findOwnedEnd(start, start + MAX_SCAN_CHUNKS, MAX_SCAN_EXTENTS));
         int maxKeyCount = Math.max(1, Math.min(request.getMaxKeyCount(), MAX_SCAN_KEYS));
         RowCursor afterEnd = !request.hasEndKey() && end < state.getSpace().chunkCount()
                 ? RowCursor.newBuilder()
@@ -276,13 +283,18 @@ final class QueryHandler {
             respond.accept(reply);
         };
         Consumer<RowPage> onPage = page -> {
-            List<Row> rows = request.getReturnsValues() ? page.rows() : page.rows().stream()
-                    .map(row -> RowChecksums.createRow(row.getKey(), ByteString.EMPTY))
-                    .toList();
+            List<Row> rows = request.getReturnsValues()
+                    ? page.rows()
+                    : page.rows().stream()
+                            .map(row -> RowChecksums.createRow(row.getKey(), ByteString.EMPTY))
+                            .toList();
             RowCursor next = page.next() != null ? page.next() : afterEnd;
             long position = request.getFrom().getPosition();
-            ResultCode refusal = Disputes.findRefusal(state.getScrub(),
-                    request.hasEndKey() ? Disputes.createRange(position, position) : Disputes.createRange(request.getFrom(), next));
+            ResultCode refusal = Disputes.findRefusal(
+                    state.getScrub(),
+                    request.hasEndKey()
+                            ? Disputes.createRange(position, position)
+                            : Disputes.createRange(request.getFrom(), next));
             finish.accept(
                     refusal == null ? createPageReply(rows, next).setAppliedEntry(appliedEntry) : createReply(refusal));
         };

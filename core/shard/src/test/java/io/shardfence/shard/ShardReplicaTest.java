@@ -1,6 +1,5 @@
 package io.shardfence.shard;
 
-import io.shardfence.protocol.wire.KeyWatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -16,6 +15,7 @@ import io.shardfence.protocol.wire.CutAction;
 import io.shardfence.protocol.wire.DataReply;
 import io.shardfence.protocol.wire.Directive;
 import io.shardfence.protocol.wire.Envelope;
+import io.shardfence.protocol.wire.KeyWatch;
 import io.shardfence.protocol.wire.MovePhase;
 import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.OperationKind;
@@ -80,7 +80,9 @@ class ShardReplicaTest {
                         .setSequence(1)
                         .setKey(ByteString.copyFromUtf8("key"))
                         .setValue(Transaction.newBuilder()
-                                .addWatches(KeyWatch.newBuilder().setKey(ByteString.copyFromUtf8("key")).setTime(watchTime))
+                                .addWatches(KeyWatch.newBuilder()
+                                        .setKey(ByteString.copyFromUtf8("key"))
+                                        .setTime(watchTime))
                                 .build()
                                 .toByteString())
                         .build());

@@ -205,7 +205,12 @@ final class RandomStoreRun {
         List<Map.Entry<byte[], byte[]>> rows = new ArrayList<>();
         ranges.forEach(range -> rows.addAll(selectRows(open.model(), range).entrySet()));
         assertPage(pages.get(0), rows, maxRowCount, maxBytes);
-        assertPage(reversePages.get(0), List.copyOf(selectRows(open.model(), ranges.get(0)).descendingMap().entrySet()), maxRowCount, maxBytes);
+        assertPage(
+                reversePages.get(0),
+                List.copyOf(
+                        selectRows(open.model(), ranges.get(0)).descendingMap().entrySet()),
+                maxRowCount,
+                maxBytes);
     }
 
     private void assertPage(StorePage page, List<Map.Entry<byte[], byte[]>> rows, int maxRowCount, int maxBytes) {

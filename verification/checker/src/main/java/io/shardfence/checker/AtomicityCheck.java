@@ -2,6 +2,7 @@ package io.shardfence.checker;
 
 import java.util.ArrayList;
 import java.util.List;
+
 /** Checks that no atomic read, snapshot or backup shows a part of a write. {@link KeyCheck} checks each key by itself. */
 final class AtomicityCheck {
     private AtomicityCheck() {}
@@ -11,7 +12,10 @@ final class AtomicityCheck {
         for (AtomicPair pair : history.pairs) {
             for (SnapshotObservation snapshot : history.snapshots) {
                 reads.add(new AtomicPair.Read(
-                        pair, getValue(snapshot, pair.firstKey()), getValue(snapshot, pair.secondKey()), SnapshotCheck.describeSnapshot(snapshot)));
+                        pair,
+                        getValue(snapshot, pair.firstKey()),
+                        getValue(snapshot, pair.secondKey()),
+                        SnapshotCheck.describeSnapshot(snapshot)));
             }
             for (BackupObservation backup : history.backups) {
                 reads.add(new AtomicPair.Read(
@@ -26,8 +30,8 @@ final class AtomicityCheck {
             if (read.firstValue() != read.secondValue()) {
                 findings.addViolation(
                         Promise.LINEARIZABILITY,
-                        read.description() + " shows a part of a write: " + read.pair() + " has the values " + read.firstValue()
-                                + " and " + read.secondValue());
+                        read.description() + " shows a part of a write: " + read.pair() + " has the values "
+                                + read.firstValue() + " and " + read.secondValue());
             }
         }
     }

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+
 /** Expresses the history of a counter as that of a register, in which the increment that returned n is a SET of n. */
 final class Increments {
     private Increments() {}
@@ -49,6 +50,11 @@ final class Increments {
 
     private static Operation createSet(Operation increment, long value, long previousValue) {
         return new Operation(
-                OperationType.SET, increment.result(), value, increment.invokeNs(), increment.completeNs(), previousValue);
+                OperationType.SET,
+                increment.result(),
+                value,
+                increment.invokeNs(),
+                increment.completeNs(),
+                previousValue);
     }
 }

@@ -1,11 +1,12 @@
 package io.shardfence.checker;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class TransactionHistoryTest {
     private static final AtomicPair PAIR = new AtomicPair(1, 2);

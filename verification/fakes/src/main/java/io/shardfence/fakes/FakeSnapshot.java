@@ -1,9 +1,6 @@
 package io.shardfence.fakes;
 
 import io.shardfence.protocol.env.BulkVisitor;
-import java.util.ArrayDeque;
-import java.util.Map;
-import java.util.function.Function;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.RowCheck;
 import io.shardfence.protocol.env.StorePage;
@@ -12,11 +9,14 @@ import io.shardfence.protocol.env.StoreSnapshot;
 import io.shardfence.protocol.env.TableExport;
 import io.shardfence.protocol.wire.TableFile;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A snapshot of a {@link FakeStateStore}. Its calls complete after a seeded delay, in any order. */
@@ -46,7 +46,13 @@ final class FakeSnapshot implements StoreSnapshot {
 
     @Override
     public void readReversePage(KeyRange keyRange, int maxRowCount, int maxBytes, Consumer<StorePage> onPage) {
-        readPage(List.of(keyRange), visitor -> visitRowsInReverse(keyRange, visitor), maxRowCount, maxBytes, onPage, page -> {});
+        readPage(
+                List.of(keyRange),
+                visitor -> visitRowsInReverse(keyRange, visitor),
+                maxRowCount,
+                maxBytes,
+                onPage,
+                page -> {});
     }
 
     private byte @Nullable [] visitRowsInReverse(KeyRange keyRange, StoreReader.Visitor visitor) {

@@ -1,6 +1,5 @@
 package io.shardfence.simulator;
 
-import java.util.BitSet;
 import io.shardfence.checker.CheckReport;
 import io.shardfence.checker.HistoryChecker;
 import io.shardfence.checker.OperationType;
@@ -29,6 +28,7 @@ import io.shardfence.simulator.workload.OperatorClient;
 import io.shardfence.simulator.workload.Recorder;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;

@@ -1,11 +1,5 @@
 package io.shardfence.simulator;
 
-import io.shardfence.protocol.wire.Step;
-import io.shardfence.protocol.Limits;
-import io.shardfence.protocol.Steps;
-import io.shardfence.protocol.wire.KeyWatch;
-import io.shardfence.routing.TagTransaction;
-import org.junit.jupiter.params.provider.CsvSource;
 import static io.shardfence.protocol.wire.OperationKind.OPERATION_KIND_GET;
 import static io.shardfence.protocol.wire.OperationKind.OPERATION_KIND_SET;
 import static io.shardfence.protocol.wire.OperationKind.OPERATION_KIND_SET_IF_ABSENT;
@@ -18,12 +12,16 @@ import io.shardfence.client.DataResult;
 import io.shardfence.client.DataResult.Status;
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeNetwork;
+import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Positions;
-import io.shardfence.protocol.wire.Operation;
+import io.shardfence.protocol.Steps;
+import io.shardfence.protocol.wire.KeyWatch;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.Step;
 import io.shardfence.protocol.wire.Transaction;
 import io.shardfence.routing.Caller;
+import io.shardfence.routing.TagTransaction;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.RuleSet;
 import io.shardfence.simulator.cluster.SimulatedClient;
@@ -32,6 +30,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Watches and SET GET through other writes, lost replies and moves. */
@@ -46,7 +45,8 @@ class TransactionTest {
     private static final ByteString INITIAL = encodeText("initial");
     private static final ByteString MINE = encodeText("mine");
     private static final ByteString SIBLING = encodeText("{" + KEY.toStringUtf8() + "}sibling");
-    private static final Step SET = Steps.beginStep(OPERATION_KIND_SET, KEY, MINE).build();
+    private static final Step SET =
+            Steps.beginStep(OPERATION_KIND_SET, KEY, MINE).build();
     private static final Step SET_GET = SET.toBuilder().setReturnsValue(true).build();
     private static final long TIMEOUT_MS = 60_000;
 
@@ -139,13 +139,17 @@ class TransactionTest {
         List<DataResult> results = new ArrayList<>();
         dropsReplies = true;
         for (int count = 0; count < 5; count++) {
-            router.client().execute(OPERATION_KIND_TRANSACTION, KEY, encodeTransaction(swap, null), TIMEOUT_MS, results::add);
+            router.client()
+                    .execute(OPERATION_KIND_TRANSACTION, KEY, encodeTransaction(swap, null), TIMEOUT_MS, results::add);
         }
         simulation.getScheduler().runFor(100);
         dropsReplies = false;
         simulation.waitUntil("the retries end", () -> results.size() == 5);
 
-        assertThat(results).contains(TagTransaction.VALUE_LOST).allMatch(result -> result.equals(TagTransaction.VALUE_LOST) || getStepValue(swap, result).equals(largest));
+        assertThat(results)
+                .contains(TagTransaction.VALUE_LOST)
+                .allMatch(result -> result.equals(TagTransaction.VALUE_LOST)
+                        || getStepValue(swap, result).equals(largest));
     }
 
     @ParameterizedTest
@@ -187,15 +191,18 @@ class TransactionTest {
     void retryOfARefusedInsertReturnsTheRow() {
         Step insert = SET_GET.toBuilder().setKind(OPERATION_KIND_SET_IF_ABSENT).build();
 
-        assertThat(getStepValue(insert, awaitRetry(startWithLostReply(insert, null)))).isEqualTo(INITIAL);
+        assertThat(getStepValue(insert, awaitRetry(startWithLostReply(insert, null))))
+                .isEqualTo(INITIAL);
     }
 
     /** The later write is of a key that is neither the transaction's first nor watched. */
     @ParameterizedTest
     @CsvSource({"false, false", "false, true", "true, false", "true, true"})
     void abandonedTransactionDoesNotUndoALaterWrite(boolean usesSameRouter, boolean watchesSibling) {
-        List<KeyWatch> watches = watchesSibling ? List.of(watchKey().toBuilder().setKey(SIBLING).build()) : List.of();
-        TagTransaction transaction = new TagTransaction(List.of(SET.toBuilder().setKey(SIBLING).build(), SET), watches);
+        List<KeyWatch> watches =
+                watchesSibling ? List.of(watchKey().toBuilder().setKey(SIBLING).build()) : List.of();
+        TagTransaction transaction =
+                new TagTransaction(List.of(SET.toBuilder().setKey(SIBLING).build(), SET), watches);
         Caller caller = new Caller();
         simulation.getScheduler().runFor(100);
         router.client().abandonWrites(caller);
@@ -213,11 +220,14 @@ class TransactionTest {
         Caller caller = new Caller();
         simulation.getScheduler().runFor(100);
         router.client().abandonWrites(caller);
-        TagTransaction transaction = new TagTransaction(List.of(SET.toBuilder().setKey(SIBLING).build(), SET));
-        simulation.<DataResult>awaitResult(callback ->
-                otherRouter.client().execute(OPERATION_KIND_TRANSACTION, SIBLING, transaction.encodeValue(), TIMEOUT_MS, callback));
+        TagTransaction transaction =
+                new TagTransaction(List.of(SET.toBuilder().setKey(SIBLING).build(), SET));
+        simulation.<DataResult>awaitResult(callback -> otherRouter
+                .client()
+                .execute(OPERATION_KIND_TRANSACTION, SIBLING, transaction.encodeValue(), TIMEOUT_MS, callback));
 
-        DataResult result = simulation.awaitResult(callback -> router.client().execute(caller, OPERATION_KIND_SET, KEY, INITIAL, TIMEOUT_MS, callback));
+        DataResult result = simulation.awaitResult(
+                callback -> router.client().execute(caller, OPERATION_KIND_SET, KEY, INITIAL, TIMEOUT_MS, callback));
 
         assertThat(result.status()).isEqualTo(Status.UNAVAILABLE);
         assertThat(readRow()).isEqualTo(MINE);
@@ -225,8 +235,7 @@ class TransactionTest {
 
     @Test
     void setGetWhoseValueExceedsTheReplyLimitWritesNothing() {
-        ByteString value =
-                encodeTransaction(SET_GET, null);
+        ByteString value = encodeTransaction(SET_GET, null);
 
         DataResult result = simulation.awaitResult(callback -> router.client()
                 .executeWithReplyLimit(new Caller(), OPERATION_KIND_TRANSACTION, KEY, value, 1, TIMEOUT_MS, callback));
@@ -290,8 +299,7 @@ class TransactionTest {
     }
 
     private DataResult runStep(Step step, KeyWatch watch) {
-        return runOperation(
-                router, OPERATION_KIND_TRANSACTION, encodeTransaction(step, watch));
+        return runOperation(router, OPERATION_KIND_TRANSACTION, encodeTransaction(step, watch));
     }
 
     private DataResult runOperation(SimulatedClient client, OperationKind kind, ByteString value) {

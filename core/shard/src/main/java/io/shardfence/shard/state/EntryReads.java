@@ -1,17 +1,16 @@
 package io.shardfence.shard.state;
 
+import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Steps;
+import io.shardfence.protocol.Transactions;
+import io.shardfence.protocol.wire.Operation;
+import io.shardfence.protocol.wire.ShardEntry;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import com.google.protobuf.ByteString;
-import io.shardfence.protocol.Transactions;
-import io.shardfence.protocol.wire.Operation;
-import io.shardfence.protocol.wire.OperationKind;
-import io.shardfence.protocol.wire.ShardEntry;
-import java.util.ArrayList;
-import java.util.List;
 
 /** Reads the rows that an entry tests or returns. A plain SET needs nothing. */
 public final class EntryReads {

@@ -1,8 +1,6 @@
 package io.shardfence.shard.state;
 
 import com.google.protobuf.ByteString;
-import io.shardfence.protocol.wire.ScanKeys;
-import java.util.Collection;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.KeyValueStore;
@@ -13,8 +11,10 @@ import io.shardfence.protocol.env.TableExport;
 import io.shardfence.protocol.wire.CutPageRequest;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.RowCursor;
+import io.shardfence.protocol.wire.ScanKeys;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -60,15 +60,15 @@ public final class RowSnapshot implements AutoCloseable {
                 .map(key -> encodeRow(position, key))
                 .map(rowKey -> KeyRange.createClosed(rowKey, rowKey))
                 .toList();
-        snapshot.readPage(
-                ranges, Integer.MAX_VALUE, maxBytes, checkRows((page, hash) -> onPage.accept(decodePage(page))));
+        snapshot.readPage(ranges, Integer.MAX_VALUE, maxBytes, checkRows(onPage));
     }
 
     /** As {@link #readPage}, for a {@code scan} with an {@code end_key}, within the snapshot's only extent. */
     public void readRange(ScanKeys scan, int maxRowCount, int maxBytes, Consumer<RowPage> onPage) {
         long position = scan.getFrom().getPosition();
-        KeyRange range = new KeyRange(encodeRow(position, scan.getFrom().getKey()), encodeRow(position, scan.getEndKey()));
-        Consumer<StorePage> onStorePage = checkRows((page, hash) -> onPage.accept(decodePage(page)));
+        KeyRange range =
+                new KeyRange(encodeRow(position, scan.getFrom().getKey()), encodeRow(position, scan.getEndKey()));
+        Consumer<StorePage> onStorePage = checkRows(onPage);
         if (scan.getReverse()) {
             snapshot.readReversePage(range, maxRowCount, maxBytes, onStorePage);
         } else {

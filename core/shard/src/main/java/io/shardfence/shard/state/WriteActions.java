@@ -1,16 +1,15 @@
 package io.shardfence.shard.state;
 
+import io.shardfence.protocol.RowChecksums;
 import io.shardfence.protocol.Steps;
 import io.shardfence.protocol.TransactionRun;
-import io.shardfence.protocol.env.KeyValueStore;
-import io.shardfence.protocol.RowChecksums;
 import io.shardfence.protocol.Transactions;
+import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.Result;
 import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.Row;
-import io.shardfence.protocol.wire.Transaction;
 import org.jspecify.annotations.Nullable;
 
 /** The model's Write. Ownership, the freeze and duplicates are all checked here, in log order. */
@@ -33,7 +32,8 @@ public final class WriteActions {
         return switch (operation.getKind()) {
             case OPERATION_KIND_SET, OPERATION_KIND_REPLACE, OPERATION_KIND_DELETE -> true;
             case OPERATION_KIND_TRANSACTION ->
-                Transactions.decodeTransaction(operation).getStepsList().stream().allMatch(Steps::isUnconditional);
+                Transactions.decodeTransaction(operation).getStepsList().stream()
+                        .allMatch(Steps::isUnconditional);
             default -> false;
         };
     }
@@ -63,7 +63,10 @@ public final class WriteActions {
         if (code == null) {
             result = isTransaction
                     ? applyTransaction(write, row, extent, copy)
-                    : toResult(isBulkLoad(write) ? BulkLoad.insertRows(state, write) : changeRow(write, row, extent, copy));
+                    : toResult(
+                            isBulkLoad(write)
+                                    ? BulkLoad.insertRows(state, write)
+                                    : changeRow(write, row, extent, copy));
             state.writeRecords.add(write, row.chunk(), result);
         } else if (isTransaction && (code == ResultCode.RESULT_CODE_OK || code == ResultCode.RESULT_CODE_NO_MATCH)) {
             state.env.tracer().hitProbe(ShardProbe.TRANSACTION_RETRIED);

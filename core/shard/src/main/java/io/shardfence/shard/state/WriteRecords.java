@@ -1,10 +1,10 @@
 package io.shardfence.shard.state;
 
-import io.shardfence.protocol.wire.Result;
 import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.PrepareMove;
+import io.shardfence.protocol.wire.Result;
 import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.StoredSession;
 import io.shardfence.protocol.wire.WriteRecord;
@@ -183,7 +183,8 @@ final class WriteRecords {
                     return;
                 } else if (getLargeValueBytes(record) > 0) {
                     largeValueBytes -= getLargeValueBytes(record);
-                    iterator.set(record.toBuilder().clearValue().setValueLost(true).build());
+                    iterator.set(
+                            record.toBuilder().clearValue().setValueLost(true).build());
                     dirtySessions.add(entry.getLongKey());
                 }
             }
@@ -191,7 +192,9 @@ final class WriteRecords {
     }
 
     private static int getLargeValueBytes(WriteRecord record) {
-        return record.getValue().size() > MAX_SMALL_VALUE_BYTES ? record.getValue().size() : 0;
+        return record.getValue().size() > MAX_SMALL_VALUE_BYTES
+                ? record.getValue().size()
+                : 0;
     }
 
     void saveChanges() {

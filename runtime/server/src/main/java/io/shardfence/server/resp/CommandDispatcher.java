@@ -1,6 +1,5 @@
 package io.shardfence.server.resp;
 
-import io.shardfence.protocol.wire.OperationKind;
 import java.util.function.Supplier;
 
 /** Turns one connection's commands into executions. */
@@ -55,7 +54,8 @@ final class CommandDispatcher {
         }
         return switch (name) {
             case "PING", "ECHO" -> Execution.createImmediate(handshake.runCommand(name, command));
-            case "UNWATCH" -> Execution.createImmediate(command.getArgumentCount() == 1 ? Reply.OK : command.createArityError());
+            case "UNWATCH" ->
+                Execution.createImmediate(command.getArgumentCount() == 1 ? Reply.OK : command.createArityError());
             default ->
                 Execution.createError("ERR Command '" + command.getName() + "' not allowed inside a transaction");
         };

@@ -153,7 +153,9 @@ final class Handshake {
                         ? setClientName(command.arguments().get(2))
                         : command.createArityError();
             case "SETINFO" -> Reply.OK;
-            default -> Reply.createError("ERR unknown subcommand '" + command.getText(1) + "' of CLIENT: Shardfence does not support it");
+            default ->
+                Reply.createError("ERR unknown subcommand '" + command.getText(1)
+                        + "' of CLIENT: Shardfence does not support it");
         };
     }
 
@@ -167,7 +169,8 @@ final class Handshake {
 
     private static Reply runConfig(Request.Command command) {
         if (!command.getKeyword(1).equals("GET")) {
-            return Reply.createError("ERR unknown subcommand '" + command.getText(1) + "' of CONFIG: Shardfence supports only GET");
+            return Reply.createError(
+                    "ERR unknown subcommand '" + command.getText(1) + "' of CONFIG: Shardfence supports only GET");
         }
         List<GlobPattern> patterns =
                 command.arguments().stream().skip(2).map(GlobPattern::new).toList();

@@ -1,11 +1,11 @@
 package io.shardfence.server.resp;
 
-import io.shardfence.protocol.wire.ScanKeys;
 import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
 import io.shardfence.protocol.env.Scheduler.Cancellable;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.RowCursor;
+import io.shardfence.protocol.wire.ScanKeys;
 import io.shardfence.routing.Caller;
 import io.shardfence.routing.ClusterClient;
 import io.shardfence.routing.QueryResult;

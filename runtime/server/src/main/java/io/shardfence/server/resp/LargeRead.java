@@ -1,16 +1,17 @@
 package io.shardfence.server.resp;
 
 import io.shardfence.client.DataResult;
-import io.shardfence.protocol.wire.Step;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.Steps;
 import io.shardfence.protocol.wire.OperationKind;
+import io.shardfence.protocol.wire.Step;
 import io.shardfence.protocol.wire.StepResult;
 import io.shardfence.protocol.wire.TransactionResult;
 import io.shardfence.routing.TagTransaction;
 import java.util.List;
 import java.util.function.Consumer;
+
 /**
  * An MGET within one {@code {tag}} whose values exceed what a shard returns at once. It reads them in parts under a watch, so the
  * result is still that of one instant, or else an error.
@@ -43,7 +44,8 @@ final class LargeRead {
     }
 
     void start() {
-        Step step = Steps.createStep(OperationKind.OPERATION_KIND_WATCH, steps.get(0).getKey());
+        Step step = Steps.createStep(
+                OperationKind.OPERATION_KIND_WATCH, steps.get(0).getKey());
         runner.runOperation(step.getKind(), new TagTransaction(List.of(step)), result -> {
             watch = result;
             continueUnlessFailed(result, () -> readPart(0));
@@ -67,7 +69,8 @@ final class LargeRead {
                 return;
             }
             continueUnlessFailed(result, () -> {
-                for (StepResult step : Protos.parseAliased(TransactionResult.parser(), result.value()).getStepsList()) {
+                for (StepResult step : Protos.parseAliased(TransactionResult.parser(), result.value())
+                        .getStepsList()) {
                     results.addSteps(step.toBuilder().setIndex(startIndex + step.getIndex()));
                     heldBytes += step.getValue().size();
                     memory.bytes.addBytes(step.getValue().size());

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+
 /** MGET, EXISTS or DEL, as one operation per key. A failure on any key fails the command. */
 final class MultiKeyExecution implements Execution {
     static final int MAX_REPLY_BYTES = 64 << 20;

@@ -1,20 +1,18 @@
 package io.shardfence.server.resp;
 
-import io.shardfence.protocol.wire.Step;
-import io.shardfence.protocol.Steps;
-import io.shardfence.routing.KeyQueues;
-import io.shardfence.routing.TagTransaction;
-import java.util.stream.Stream;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.shardfence.client.DataResult;
 import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.Steps;
 import io.shardfence.protocol.Transactions;
 import io.shardfence.protocol.env.Scheduler.Cancellable;
 import io.shardfence.protocol.wire.OperationKind;
+import io.shardfence.protocol.wire.Step;
 import io.shardfence.routing.Caller;
+import io.shardfence.routing.KeyQueues;
+import io.shardfence.routing.TagTransaction;
 import io.shardfence.transport.MemoryBudget;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -23,6 +21,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one connection's operations concurrently, within its memory, so that those on one key take effect in order. */
@@ -112,7 +111,9 @@ final class OperationWindow {
     /** {@code callback} may run within the call. */
     void addOperation(Step step, Consumer<DataResult> callback) {
         TagTransaction work = new TagTransaction(List.of(step));
-        OperationKind kind = Steps.isWrite(step) && Steps.needsValue(step) ? OperationKind.OPERATION_KIND_TRANSACTION : step.getKind();
+        OperationKind kind = Steps.isWrite(step) && Steps.needsValue(step)
+                ? OperationKind.OPERATION_KIND_TRANSACTION
+                : step.getKind();
         QueuedOperation operation = new QueuedOperation(kind, work, work.listKeys(), callback);
         operation.isSingleStep = true;
         operation.isMergeable = true;
@@ -188,7 +189,8 @@ final class OperationWindow {
                 && first.isWrite()
                 && first.isMergeable
                 && keyQueues.hasOneHolder(key)
-                && keyQueues.listWaiting(key)
+                && keyQueues
+                        .listWaiting(key)
                         .takeWhile(next -> next.isMergeable)
                         .anyMatch(next -> !first.isSet() || !next.isSet());
     }
@@ -200,8 +202,11 @@ final class OperationWindow {
         int maxValueBytes = recentValueBytes;
         long requestBytes = 0;
         long replyBytes = 0;
-        for (var iterator = Stream.concat(Stream.of(first), keyQueues.listWaiting(key)).iterator();
-                iterator.hasNext() && members.size() < Limits.MAX_STEP_COUNT && requestBytes < Limits.MAX_VALUE_BYTES; ) {
+        for (var iterator = Stream.concat(Stream.of(first), keyQueues.listWaiting(key))
+                        .iterator();
+                iterator.hasNext()
+                        && members.size() < Limits.MAX_STEP_COUNT
+                        && requestBytes < Limits.MAX_VALUE_BYTES; ) {
             QueuedOperation member = iterator.next();
             Step step = member.isMergeable ? member.work.steps().get(0) : null;
             replyBytes += step != null && step.getReturnsValue() ? maxValueBytes : 0;
@@ -215,13 +220,14 @@ final class OperationWindow {
         keyQueues.absorbWaiting(key, members.size() - 1);
         TagTransaction transaction = new TagTransaction(
                 members.stream().map(member -> member.work.steps().get(0)).toList());
-        QueuedOperation merged = new QueuedOperation(OperationKind.OPERATION_KIND_TRANSACTION, transaction, List.of(key), result -> {
-            operationCount -= members.size() - 1;
-            List<DataResult> results = transaction.getStepResults(result);
-            for (int index = 0; index < members.size(); index++) {
-                members.get(index).callback.accept(results.get(index));
-            }
-        });
+        QueuedOperation merged =
+                new QueuedOperation(OperationKind.OPERATION_KIND_TRANSACTION, transaction, List.of(key), result -> {
+                    operationCount -= members.size() - 1;
+                    List<DataResult> results = transaction.getStepResults(result);
+                    for (int index = 0; index < members.size(); index++) {
+                        members.get(index).callback.accept(results.get(index));
+                    }
+                });
         merged.members = members;
         merged.index = first.index;
         merged.arrivalSeconds = first.arrivalSeconds;
@@ -274,7 +280,8 @@ final class OperationWindow {
         /** The bytes of a write were reserved when it was parsed. */
         boolean reserveMemory() {
             if (reservedBytes == 0 && work.returnsValue()) {
-                int byteCount = Math.min(Transactions.getMaxResultBytes(kind), Math.max(minReservationBytes, 2 * recentValueBytes));
+                int byteCount = Math.min(
+                        Transactions.getMaxResultBytes(kind), Math.max(minReservationBytes, 2 * recentValueBytes));
                 if (!memory.reserveBytes(byteCount)) {
                     return false;
                 }
@@ -293,7 +300,9 @@ final class OperationWindow {
         void startOperation() {
             memory.runningOperationCount++;
             startNs = outageClock.getRunningNs();
-            ByteString value = Transactions.isTransaction(kind) ? work.encodeValue() : work.steps().get(0).getValue();
+            ByteString value = Transactions.isTransaction(kind)
+                    ? work.encodeValue()
+                    : work.steps().get(0).getValue();
             // A watch is a proof of its own, so the state of the connection does not matter.
             Caller origin = work.isFullyWatched() ? new Caller() : caller;
             long timeoutMs = getTimeoutMs();
@@ -308,7 +317,10 @@ final class OperationWindow {
         void finishOperation(DataResult result) {
             operationCount--;
             keyQueues.finishOperation(this);
-            callback.accept(isSingleStep && Transactions.isTransaction(kind) ? work.getStepResults(result).get(0) : result);
+            callback.accept(
+                    isSingleStep && Transactions.isTransaction(kind)
+                            ? work.getStepResults(result).get(0)
+                            : result);
             releaseMemory();
         }
 
@@ -330,7 +342,9 @@ final class OperationWindow {
                 releaseMemory();
                 new LargeRead(work.steps(), memory, OperationWindow.this::addPart, this::finishOperation).start();
             } else {
-                if (result.isFailure() && !result.equals(TagTransaction.WATCH_FAILED) && !result.equals(TagTransaction.RESULT_TOO_LARGE)) {
+                if (result.isFailure()
+                        && !result.equals(TagTransaction.WATCH_FAILED)
+                        && !result.equals(TagTransaction.RESULT_TOO_LARGE)) {
                     outageClock.recordFailure(startNs);
                 }
                 recentValueBytes = Math.max(valueBytes, recentValueBytes - recentValueBytes / 16);

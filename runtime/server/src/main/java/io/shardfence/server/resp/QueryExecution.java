@@ -3,6 +3,7 @@ package io.shardfence.server.resp;
 import io.shardfence.routing.QueryResult;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+
 /**
  * A command that reads keys which it cannot name in advance, through one query at a time. It waits for the connection's earlier
  * operations, and later ones wait for it.

@@ -10,6 +10,7 @@ import io.shardfence.routing.TagRange;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /** {@code RANGE from to [AFTER key] [LIMIT n] [REV] [WITHVALUES]}. A reply that is shorter than its limit ends the range. */
 final class RangeExecution extends QueryExecution {
     private static final int MAX_PAGE_KEY_COUNT = 10_000;
@@ -53,7 +54,8 @@ final class RangeExecution extends QueryExecution {
             }
         }
         TagRange range = new TagRange(arguments.get(1), arguments.get(2), reverse);
-        for (ByteString key : after == null ? List.of(range.from(), range.to()) : List.of(range.from(), range.to(), after)) {
+        for (ByteString key :
+                after == null ? List.of(range.from(), range.to()) : List.of(range.from(), range.to(), after)) {
             if (key.size() > Limits.MAX_KEY_BYTES) {
                 return DataCommands.refuseLongKey(key);
             } else if (!range.hasSameTag(key)) {

@@ -1,14 +1,15 @@
 package io.shardfence.server.resp;
 
 import io.shardfence.client.DataResult;
-import io.shardfence.protocol.wire.Step;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.wire.OperationKind;
+import io.shardfence.protocol.wire.Step;
 import io.shardfence.routing.TagTransaction;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+
 /**
  * A command on rows, as the steps that it runs by itself or as a part of a transaction.
  *
@@ -45,7 +46,9 @@ record RowCommand(List<Step> steps, Function<List<DataResult>, Reply> replyFacto
             case OPERATION_KIND_EXISTS -> new MultiKeyExecution(this);
             case OPERATION_KIND_GET -> hasOnePosition() ? this::startTransaction : new MultiKeyExecution(this);
             case OPERATION_KIND_DELETE ->
-                steps.size() <= Limits.MAX_STEP_COUNT && hasOnePosition() ? this::startTransaction : new MultiKeyExecution(this);
+                steps.size() <= Limits.MAX_STEP_COUNT && hasOnePosition()
+                        ? this::startTransaction
+                        : new MultiKeyExecution(this);
             default -> hasOnePosition() ? this::startTransaction : Execution.createImmediate(DataCommands.CROSS_SLOT);
         };
     }

@@ -1,20 +1,18 @@
 package io.shardfence.server.resp;
 
-import io.shardfence.protocol.Counters;
-import java.util.OptionalLong;
-import io.shardfence.protocol.Positions;
-import io.shardfence.protocol.wire.ScanKeys;
-import java.util.Set;
 import com.google.protobuf.ByteString;
+import io.shardfence.protocol.Counters;
 import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.RowCursor;
+import io.shardfence.protocol.wire.ScanKeys;
 import io.shardfence.protocol.wire.ShardQueryReply;
 import io.shardfence.routing.QueryResult;
 import io.shardfence.transport.MemoryBudget;
-import java.util.Objects;
-import java.util.function.Consumer;
+import java.util.OptionalLong;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** SCAN. See {@link ScannedKeys} for its cursor. */
@@ -59,7 +57,10 @@ final class ScanExecution extends QueryExecution {
         ByteString prefix = pattern.getLiteralPrefix();
         tagStart = Positions.findTag(prefix).isEmpty()
                 ? null
-                : RowCursor.newBuilder().setPosition(Positions.hashKey(prefix)).setKey(prefix).build();
+                : RowCursor.newBuilder()
+                        .setPosition(Positions.hashKey(prefix))
+                        .setKey(prefix)
+                        .build();
         if (!ScannedKeys.hasHandle(cursor)) {
             setFirstRow(RowCursor.newBuilder()
                     .setPosition(ScannedKeys.getFirstPosition(cursor))
@@ -128,7 +129,9 @@ final class ScanExecution extends QueryExecution {
     }
 
     private void setFirstRow(RowCursor row) {
-        nextRow = tagStart != null && Long.compareUnsigned(row.getPosition(), tagStart.getPosition()) < 0 ? tagStart : row;
+        nextRow = tagStart != null && Long.compareUnsigned(row.getPosition(), tagStart.getPosition()) < 0
+                ? tagStart
+                : row;
         firstBucket = ScannedKeys.getBucket(nextRow.getPosition());
     }
 
@@ -136,7 +139,9 @@ final class ScanExecution extends QueryExecution {
         // A page that only finishes a bucket grows with the bucket, so a large tag needs few round trips.
         int pageKeyCount = Math.min(
                 Math.min(MAX_KEY_COUNT, MAX_PAGE_MATCH_COST / pattern.getCostPerByte()),
-                tagStart != null && !memoryShort ? MAX_KEY_COUNT - scannedCount : hasEnoughKeys() ? scannedCount + 1 : keyCount - scannedCount);
+                tagStart != null && !memoryShort
+                        ? MAX_KEY_COUNT - scannedCount
+                        : hasEnoughKeys() ? scannedCount + 1 : keyCount - scannedCount);
         ConnectionMemory memory = window.getMemory();
         boolean isReserved = memory.bytes.tryReserveBytes((long) pageKeyCount * Limits.MAX_KEY_BYTES);
         if (!isReserved && !memoryShort) {

@@ -14,6 +14,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+
 /** INFO and DBSIZE. The row count is that of the cluster, and all other figures are those of this router. */
 final class ServerInfo {
     /** Clients send INFO when they connect, so it asks the shards only this often, and waits for them only briefly. */
@@ -63,13 +64,17 @@ final class ServerInfo {
     }
 
     Execution parseInfo(Request.Command command) {
-        Set<String> names = IntStream.range(1, command.getArgumentCount()).mapToObj(command::getKeyword).collect(Collectors.toSet());
+        Set<String> names = IntStream.range(1, command.getArgumentCount())
+                .mapToObj(command::getKeyword)
+                .collect(Collectors.toSet());
         Predicate<String> isSelected = section -> names.isEmpty()
                 || !Collections.disjoint(names, ALL_SECTIONS)
                 || names.contains(section.toUpperCase(Locale.ROOT));
-        Set<String> sections = listSections().keySet().stream().filter(isSelected).collect(Collectors.toSet());
+        Set<String> sections =
+                listSections().keySet().stream().filter(isSelected).collect(Collectors.toSet());
         return (window, onReply) -> {
-            CompletableFuture<?> ready = sections.contains("Keyspace") ? refreshRowCount() : CompletableFuture.completedFuture(null);
+            CompletableFuture<?> ready =
+                    sections.contains("Keyspace") ? refreshRowCount() : CompletableFuture.completedFuture(null);
             var unused = ready.thenRun(() -> onReply.accept(formatSections(sections)));
             return true;
         };
@@ -100,21 +105,29 @@ final class ServerInfo {
     private Map<String, List<String>> listSections() {
         Runtime runtime = Runtime.getRuntime();
         Map<String, List<String>> sections = new LinkedHashMap<>();
-        sections.put("Server", List.of(
-                "redis_version:" + Handshake.REDIS_VERSION,
-                "server_name:shardfence",
-                "redis_mode:standalone",
-                "process_id:" + ProcessHandle.current().pid(),
-                "uptime_in_seconds:" + TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNs)));
+        sections.put(
+                "Server",
+                List.of(
+                        "redis_version:" + Handshake.REDIS_VERSION,
+                        "server_name:shardfence",
+                        "redis_mode:standalone",
+                        "process_id:" + ProcessHandle.current().pid(),
+                        "uptime_in_seconds:" + TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNs)));
         sections.put("Clients", List.of("connected_clients:" + connectedCount, "blocked_clients:0"));
-        sections.put("Memory", List.of(
-                "used_memory:" + (runtime.totalMemory() - runtime.freeMemory()), "maxmemory:0", "maxmemory_policy:noeviction"));
+        sections.put(
+                "Memory",
+                List.of(
+                        "used_memory:" + (runtime.totalMemory() - runtime.freeMemory()),
+                        "maxmemory:0",
+                        "maxmemory_policy:noeviction"));
         sections.put("Persistence", List.of("loading:0", "rdb_bgsave_in_progress:0", "aof_rewrite_in_progress:0"));
-        sections.put("Stats", List.of(
-                "total_connections_received:" + acceptedCount,
-                "total_commands_processed:" + commandCount,
-                "expired_keys:0",
-                "evicted_keys:0"));
+        sections.put(
+                "Stats",
+                List.of(
+                        "total_connections_received:" + acceptedCount,
+                        "total_commands_processed:" + commandCount,
+                        "expired_keys:0",
+                        "evicted_keys:0"));
         sections.put("Replication", List.of("role:master", "connected_slaves:0"));
         sections.put("Cluster", List.of("cluster_enabled:0"));
         sections.put("Keyspace", rowCount > 0 ? List.of("db0:keys=" + rowCount + ",expires=0,avg_ttl=0") : List.of());

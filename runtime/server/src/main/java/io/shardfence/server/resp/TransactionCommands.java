@@ -1,19 +1,17 @@
 package io.shardfence.server.resp;
 
-import io.shardfence.protocol.wire.Step;
-import io.shardfence.protocol.Limits;
-import io.shardfence.protocol.wire.KeyWatch;
-import io.shardfence.routing.TagTransaction;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.Objects;
 import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
+import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Positions;
-import io.shardfence.protocol.wire.OperationKind;
+import io.shardfence.protocol.wire.KeyWatch;
+import io.shardfence.protocol.wire.Step;
+import io.shardfence.routing.TagTransaction;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,7 +76,9 @@ final class TransactionCommands {
         if (!(parsed instanceof RowCommand rows)) {
             return refuseWatch(parsed.createExecution());
         }
-        Watch extended = watch != null ? watch : new Watch(Positions.hashKey(rows.steps().get(0).getKey()));
+        Watch extended = watch != null
+                ? watch
+                : new Watch(Positions.hashKey(rows.steps().get(0).getKey()));
         List<ByteString> newKeys = rows.steps().stream()
                 .map(Step::getKey)
                 .distinct()
@@ -87,7 +87,8 @@ final class TransactionCommands {
         if (!rows.hasPosition(extended.position)) {
             return refuseWatch(Execution.createImmediate(DataCommands.CROSS_SLOT));
         } else if (extended.keys.size() + newKeys.size() > Limits.MAX_STEP_COUNT) {
-            return refuseWatch(Execution.createError("ERR a connection watches at most " + Limits.MAX_STEP_COUNT + " keys"));
+            return refuseWatch(
+                    Execution.createError("ERR a connection watches at most " + Limits.MAX_STEP_COUNT + " keys"));
         }
         watch = extended;
         return newKeys.isEmpty() ? OK : startWatch(extended, newKeys);
@@ -121,7 +122,8 @@ final class TransactionCommands {
             return QUEUED;
         }
         List<Step> steps = parsed instanceof RowCommand rows ? rows.steps() : List.of();
-        int byteCount = command.arguments().stream().mapToInt(ByteString::size).sum() + steps.size() * STEP_OVERHEAD_BYTES;
+        int byteCount =
+                command.arguments().stream().mapToInt(ByteString::size).sum() + steps.size() * STEP_OVERHEAD_BYTES;
         if (parsed instanceof RowCommand rows && !rows.hasPosition(watch.position)) {
             return refuseCommand(Execution.createImmediate(DataCommands.CROSS_SLOT));
         } else if (Math.max(queue.commands.size() + 1, queue.steps.size() + steps.size()) > Limits.MAX_STEP_COUNT
@@ -159,10 +161,13 @@ final class TransactionCommands {
         } else if (endedWatch == null
                 || endedWatch.unsentReplyCount > 0
                 || input.getCommandEndOffset() <= endedWatch.replyInputOffset) {
-            return Execution.createError(ABORT_PREFIX + ": EXEC must follow the reply to a WATCH on this connection,"
-                    + " or a client that reconnects could run it twice; use MSET to write the keys of a {tag} together, and send other pipelines without MULTI");
+            return Execution.createError(
+                    ABORT_PREFIX + ": EXEC must follow the reply to a WATCH on this connection,"
+                            + " or a client that reconnects could run it twice; use MSET to write the keys of a {tag} together, and send other pipelines without MULTI");
         }
-        TagTransaction transaction = new TagTransaction(ended.steps, endedWatch.keys.values().stream().map(Objects::requireNonNull).toList());
+        TagTransaction transaction = new TagTransaction(
+                ended.steps,
+                endedWatch.keys.values().stream().map(Objects::requireNonNull).toList());
         memory.bytes.addBytes(ended.byteCount);
         return (window, onReply) -> {
             window.addTransaction(transaction, result -> {
@@ -192,7 +197,8 @@ final class TransactionCommands {
     /** A watch's time holds for every key of its shard, so one operation serves all of {@code keys}. */
     private Execution startWatch(Watch extended, List<ByteString> keys) {
         boolean isFirst = extended.keys.isEmpty();
-        int byteCount = keys.stream().mapToInt(key -> key.size() + STEP_OVERHEAD_BYTES).sum();
+        int byteCount =
+                keys.stream().mapToInt(key -> key.size() + STEP_OVERHEAD_BYTES).sum();
         keys.forEach(key -> extended.keys.put(key, null));
         extended.unsentReplyCount++;
         extended.byteCount += byteCount;

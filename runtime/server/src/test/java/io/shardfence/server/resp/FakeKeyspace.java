@@ -1,26 +1,24 @@
 package io.shardfence.server.resp;
 
-import io.shardfence.protocol.RowChecksums;
-import io.shardfence.protocol.TransactionRun;
-import io.shardfence.protocol.wire.Operation;
-import io.shardfence.protocol.wire.ScanKeys;
-import io.shardfence.routing.TagTransaction;
-import java.util.NavigableMap;
 import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
 import io.shardfence.client.DataResult.Status;
 import io.shardfence.protocol.Positions;
-import io.shardfence.protocol.Protos;
+import io.shardfence.protocol.RowChecksums;
+import io.shardfence.protocol.TransactionRun;
 import io.shardfence.protocol.Transactions;
 import io.shardfence.protocol.env.Scheduler.Cancellable;
+import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.RowCursor;
+import io.shardfence.protocol.wire.ScanKeys;
 import io.shardfence.protocol.wire.ShardQueryReply;
 import io.shardfence.protocol.wire.Transaction;
 import io.shardfence.routing.Caller;
 import io.shardfence.routing.QueryResult;
 import io.shardfence.routing.ScanCursors;
+import io.shardfence.routing.TagTransaction;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -28,6 +26,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -83,8 +82,12 @@ final class FakeKeyspace implements Keyspace {
         long sequence = ++lastSequence;
         Runnable operation = () -> {
             DataResult result = Transactions.isTransaction(kind)
-                    ? applyTransaction(Operation.newBuilder().setKind(kind).setKey(key).setValue(value)
-                            .setMaxValueBytes(maxValueBytes < Transactions.getMaxResultBytes(kind) ? maxValueBytes : 0).build())
+                    ? applyTransaction(Operation.newBuilder()
+                            .setKind(kind)
+                            .setKey(key)
+                            .setValue(value)
+                            .setMaxValueBytes(maxValueBytes < Transactions.getMaxResultBytes(kind) ? maxValueBytes : 0)
+                            .build())
                     : applyOperation(kind, key, value, sequence);
             callback.accept(
                     maxValueBytes > 0 && result.value().size() > maxValueBytes ? DataResult.NO_REPLY_SPACE : result);
@@ -140,7 +143,11 @@ final class FakeKeyspace implements Keyspace {
             ShardQueryReply.Builder page = ShardQueryReply.newBuilder().setCode(ResultCode.RESULT_CODE_OK);
             RowCursor from = scan.getFrom();
             NavigableMap<RowCursor, ByteString> selected = scan.hasEndKey()
-                    ? rows.subMap(from, true, from.toBuilder().setKey(scan.getEndKey()).build(), false)
+                    ? rows.subMap(
+                            from,
+                            true,
+                            from.toBuilder().setKey(scan.getEndKey()).build(),
+                            false)
                     : rows.tailMap(from, true);
             for (RowCursor row : scan.getReverse() ? selected.descendingKeySet() : selected.keySet()) {
                 if (page.getRowsCount() == Math.min(scan.getMaxKeyCount(), maxPageRowCount)) {
@@ -148,7 +155,9 @@ final class FakeKeyspace implements Keyspace {
                     break;
                 }
                 scannedCount++;
-                page.addRowsBuilder().setKey(row.getKey()).setValue(scan.getReturnsValues() ? rows.get(row) : ByteString.EMPTY);
+                page.addRowsBuilder()
+                        .setKey(row.getKey())
+                        .setValue(scan.getReturnsValues() ? rows.get(row) : ByteString.EMPTY);
             }
             callback.accept(new QueryResult(page.build(), 1, ""));
         });
@@ -189,24 +198,35 @@ final class FakeKeyspace implements Keyspace {
         String violation = Transactions.findViolation(operation.getKind(), operation.getKey(), transaction);
         Status failure = failingKeys.get(operation.getKey().toStringUtf8());
         if (violation != null || failure != null) {
-            return violation != null ? DataResult.createFailure(Status.INVALID, violation) : DataResult.createFailure(failure, "injected");
-        } else if (transaction.getWatchesList().stream().anyMatch(watch -> watch.getTime() < writeTimes.getOrDefault(watch.getKey(), 0L))) {
+            return violation != null
+                    ? DataResult.createFailure(Status.INVALID, violation)
+                    : DataResult.createFailure(failure, "injected");
+        } else if (transaction.getWatchesList().stream()
+                .anyMatch(watch -> watch.getTime() < writeTimes.getOrDefault(watch.getKey(), 0L))) {
             return TagTransaction.WATCH_FAILED;
         }
         // A leader records the write before the log can refuse it.
         Transactions.listWrittenKeys(transaction).forEach(key -> writeTimes.put(key, ++lastWriteTime));
         TransactionRun run = new TransactionRun(
-                transaction, key -> rows.containsKey(locateRow(key)) ? RowChecksums.createRow(key, rows.get(locateRow(key))) : null);
+                transaction,
+                key -> rows.containsKey(locateRow(key)) ? RowChecksums.createRow(key, rows.get(locateRow(key))) : null);
         ResultCode refusal = Transactions.checkResultSize(operation, run.getResultBytes());
         if (refusal != null) {
-            return refusal == ResultCode.RESULT_CODE_NO_REPLY_SPACE ? DataResult.NO_REPLY_SPACE : TagTransaction.RESULT_TOO_LARGE;
+            return refusal == ResultCode.RESULT_CODE_NO_REPLY_SPACE
+                    ? DataResult.NO_REPLY_SPACE
+                    : TagTransaction.RESULT_TOO_LARGE;
         }
-        run.getChangedRows().forEach((key, row) -> rows.compute(locateRow(key), (cursor, previous) -> row == null ? null : row.getValue()));
+        run.getChangedRows()
+                .forEach((key, row) ->
+                        rows.compute(locateRow(key), (cursor, previous) -> row == null ? null : row.getValue()));
         return new DataResult(Status.OK, run.encodeResult(), "");
     }
 
     private static RowCursor locateRow(ByteString key) {
-        return RowCursor.newBuilder().setPosition(Positions.hashKey(key)).setKey(key).build();
+        return RowCursor.newBuilder()
+                .setPosition(Positions.hashKey(key))
+                .setKey(key)
+                .build();
     }
 
     private DataResult applyOperation(OperationKind kind, ByteString key, ByteString value, long sequence) {
@@ -215,9 +235,7 @@ final class FakeKeyspace implements Keyspace {
             return new DataResult(failure, ByteString.EMPTY, "injected");
         }
         if (kind == OperationKind.OPERATION_KIND_WATCH) {
-            byte[] time = ByteBuffer.allocate(Long.BYTES)
-                    .putLong(lastWriteTime)
-                    .array();
+            byte[] time = ByteBuffer.allocate(Long.BYTES).putLong(lastWriteTime).array();
             return new DataResult(Status.OK, ByteString.copyFrom(time), "");
         } else if (!Transactions.isRead(kind)) {
             writeTimes.put(key, ++lastWriteTime);

@@ -16,8 +16,8 @@ import org.junit.jupiter.api.Test;
 class RespFuzzTest {
     private static final List<String> WORDS = List.of(
             "GET", "SET", "DEL", "MGET", "EXISTS", "SCAN", "AUTH", "HELLO", "CLIENT", "CONFIG", "COMMAND", "SELECT",
-            "ECHO", "PING", "INFO", "MSET", "INCRBY", "RANGE", "IFEQ", "{t}", "NX", "MATCH", "COUNT", "TYPE", "SETNAME", "0", "2", "a", "*", "[a-", "\\", "\"\\x",
-            "'\\", "");
+            "ECHO", "PING", "INFO", "MSET", "INCRBY", "RANGE", "IFEQ", "{t}", "NX", "MATCH", "COUNT", "TYPE", "SETNAME",
+            "0", "2", "a", "*", "[a-", "\\", "\"\\x", "'\\", "");
     private static final int MAX_UNAUTHENTICATED_MEMORY_BYTES = 256 << 10;
     private static final String SYNTAX_BYTES = "*$\r\n -019\"'\\\0\u00ff";
 
@@ -65,7 +65,9 @@ class RespFuzzTest {
             assertThat(connection.channel.isOpen())
                     .as("seed %d", seed)
                     .isEqualTo(!replies.contains("-ERR Protocol error"));
-            assertThat(maskInfoFigures(sendInFragments(input, random))).as("seed %d", seed).isEqualTo(maskInfoFigures(replies));
+            assertThat(maskInfoFigures(sendInFragments(input, random)))
+                    .as("seed %d", seed)
+                    .isEqualTo(maskInfoFigures(replies));
             connection.channel.finishAndReleaseAll();
             assertThat(connection.budget.getUsedBytes()).as("seed %d", seed).isZero();
         }
@@ -142,6 +144,7 @@ class RespFuzzTest {
 
     /** The figures of INFO depend on time, and so does the length of its reply. */
     private static String maskInfoFigures(String replies) {
-        return replies.replaceAll("\\$\\d+\r\n#|(?<=uptime_in_seconds:|used_memory:|total_commands_processed:)\\d+|db0:.*\r\n", "");
+        return replies.replaceAll(
+                "\\$\\d+\r\n#|(?<=uptime_in_seconds:|used_memory:|total_commands_processed:)\\d+|db0:.*\r\n", "");
     }
 }

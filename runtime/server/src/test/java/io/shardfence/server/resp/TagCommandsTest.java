@@ -1,11 +1,16 @@
 package io.shardfence.server.resp;
 
+import static io.shardfence.server.resp.TestConnection.encodeBulk;
+import static io.shardfence.server.resp.TestConnection.encodeCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.shardfence.protocol.Limits;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -13,11 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import static io.shardfence.server.resp.TestConnection.encodeBulk;
-import static io.shardfence.server.resp.TestConnection.encodeCommand;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import java.util.regex.Pattern;
 
 /** The commands on the keys of one tag, where Valkey has nothing to compare with. */
 class TagCommandsTest {
@@ -51,7 +51,9 @@ class TagCommandsTest {
 
     @Test
     void msetPastTheKeyLimitHasNoEffect() {
-        String pairs = IntStream.rangeClosed(0, Limits.MAX_STEP_COUNT).mapToObj(index -> " {t}" + index + " v").collect(Collectors.joining());
+        String pairs = IntStream.rangeClosed(0, Limits.MAX_STEP_COUNT)
+                .mapToObj(index -> " {t}" + index + " v")
+                .collect(Collectors.joining());
 
         assertThat(connection.exchangeBytes("MSET" + pairs + "\n")).startsWith("-ERR a transaction has at most 1024");
         assertThat(connection.keyspace.rows).isEmpty();
@@ -61,7 +63,17 @@ class TagCommandsTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void pipelinedCommandsOfOverlappingKeysKeepTheirOrder(long seed) {
-        List<String> templates = List.of("SET @ #", "MSET @ # @ #", "MSETNX @ # @ #", "MGET @ @", "DEL @ @", "INCR @", "INCR @", "GETDEL @", "GET @", "RANGE {t} {t}9");
+        List<String> templates = List.of(
+                "SET @ #",
+                "MSET @ # @ #",
+                "MSETNX @ # @ #",
+                "MGET @ @",
+                "DEL @ @",
+                "INCR @",
+                "INCR @",
+                "GETDEL @",
+                "GET @",
+                "RANGE {t} {t}9");
         Random random = new Random(seed);
         TestConnection reference = new TestConnection(seed, null);
         StringBuilder pipeline = new StringBuilder();
@@ -69,7 +81,8 @@ class TagCommandsTest {
         for (int index = 0; index < 2_000; index++) {
             String command = Pattern.compile("[@#]")
                     .matcher(templates.get(random.nextInt(templates.size())) + "\n")
-                    .replaceAll(match -> match.group().equals("@") ? "{t}" + random.nextInt(4) : "" + random.nextInt(100));
+                    .replaceAll(
+                            match -> match.group().equals("@") ? "{t}" + random.nextInt(4) : "" + random.nextInt(100));
             pipeline.append(command);
             expected.append(reference.exchangeBytes(command));
         }
@@ -96,7 +109,8 @@ class TagCommandsTest {
         connection.runCommand("MSET", "{t}a", LARGEST_VALUE, "{t}b", LARGEST_VALUE);
         connection.runCommand("WATCH", "{t}a");
 
-        assertThat(connection.exchangeBytes("MULTI\nGETDEL {t}a\nGETDEL {t}b\nEXEC\n")).contains("-ERR the returned values exceed");
+        assertThat(connection.exchangeBytes("MULTI\nGETDEL {t}a\nGETDEL {t}b\nEXEC\n"))
+                .contains("-ERR the returned values exceed");
         assertThat(connection.keyspace.rows).hasSize(2);
     }
 
@@ -154,9 +168,11 @@ class TagCommandsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"SCAN 0 MATCH i:{m7}:50*", "RANGE i:{m7}:50 i:{m7}:51", "RANGE i:{m7}: i:{m7}:9 REV LIMIT 11"})
+    @ValueSource(
+            strings = {"SCAN 0 MATCH i:{m7}:50*", "RANGE i:{m7}:50 i:{m7}:51", "RANGE i:{m7}: i:{m7}:9 REV LIMIT 11"})
     void readOfATagVisitsOnlyTheRowsThatItReturns(String command) {
-        IntStream.range(0, 20_000).forEach(index -> connection.keyspace.addRow("i:{m" + index % 20 + "}:" + index / 20));
+        IntStream.range(0, 20_000)
+                .forEach(index -> connection.keyspace.addRow("i:{m" + index % 20 + "}:" + index / 20));
 
         assertThat(connection.exchangeBytes(command + "\n")).matches("(?s)(\\*2\r\n\\$1\r\n0\r\n)?\\*11\r\n.*");
         assertThat(connection.keyspace.scannedCount).isEqualTo(11);
@@ -173,7 +189,9 @@ class TagCommandsTest {
     void infoNeedsNoShardButDbsizeDoes() {
         connection.keyspace.failsScans = true;
 
-        assertThat(connection.runCommand("INFO")).contains("loading:0", "connected_clients:1").doesNotContain("db0");
+        assertThat(connection.runCommand("INFO"))
+                .contains("loading:0", "connected_clients:1")
+                .doesNotContain("db0");
         assertThat(connection.runCommand("DBSIZE")).startsWith("-UNAVAILABLE");
     }
 

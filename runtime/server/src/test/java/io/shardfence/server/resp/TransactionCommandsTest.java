@@ -55,7 +55,8 @@ class TransactionCommandsTest {
     void execThatArrivedBeforeTheReplyToASecondWatchRunsNothing() {
         runCommands("WATCH {t}a");
 
-        assertThat(connection.exchangeBytes("WATCH {t}b\nMULTI\nSET {t}a 1\nEXEC\n")).contains("-EXECABORT");
+        assertThat(connection.exchangeBytes("WATCH {t}b\nMULTI\nSET {t}a 1\nEXEC\n"))
+                .contains("-EXECABORT");
         assertThat(connection.keyspace.rows).isEmpty();
     }
 
@@ -67,7 +68,8 @@ class TransactionCommandsTest {
     @ParameterizedTest
     @ValueSource(strings = {"", "WATCH a;UNWATCH;", "WATCH a;MULTI;DISCARD;", "WATCH a;MULTI;EXEC;", "WATCH a b;"})
     void execWithoutAWatchRunsNothing(String prefix) {
-        assertThat(runCommands(prefix + "MULTI;SET a 1;EXEC")).contains("+QUEUED\r\n-EXECABORT", "reply to a WATCH", "MSET");
+        assertThat(runCommands(prefix + "MULTI;SET a 1;EXEC"))
+                .contains("+QUEUED\r\n-EXECABORT", "reply to a WATCH", "MSET");
         assertThat(connection.keyspace.rows).isEmpty();
     }
 

@@ -24,7 +24,8 @@ final class CheckpointRowSource implements RowSource {
     }
 
     @Override
-    public byte @Nullable [] visitRows(KeyRange range, boolean reverse, ReadOptions readOptions, RowCursor.Visitor visitor) {
+    public byte @Nullable [] visitRows(
+            KeyRange range, boolean reverse, ReadOptions readOptions, RowCursor.Visitor visitor) {
         try (readOptions;
                 RowCursor cursor = new RowCursor(openDatabase(), readOptions, range, reverse, deletedRanges)) {
             return cursor.visitRows(visitor);

@@ -48,7 +48,8 @@ record PreservedRows(long id) {
     }
 
     /** Returns the rows within {@code range} and the {@code overlayPoints}, which have other keys, in the order of the cursor. */
-    RowCursor.PointSource openSource(RocksDB database, KeyRange range, boolean reverse, Iterator<Write.Point> overlayPoints) {
+    RowCursor.PointSource openSource(
+            RocksDB database, KeyRange range, boolean reverse, Iterator<Write.Point> overlayPoints) {
         KeyRange encodedRange = new KeyRange(encodeKey(range.start()), encodeKey(range.end()));
         RowCursor cursor = new RowCursor(
                 database,

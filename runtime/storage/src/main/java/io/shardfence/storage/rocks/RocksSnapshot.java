@@ -214,7 +214,8 @@ final class RocksSnapshot implements StoreSnapshot {
         return visitRows(ranges, false, options, visitor);
     }
 
-    private byte @Nullable [] visitRows(List<KeyRange> ranges, boolean reverse, Supplier<ReadOptions> options, RowCursor.Visitor visitor)
+    private byte @Nullable [] visitRows(
+            List<KeyRange> ranges, boolean reverse, Supplier<ReadOptions> options, RowCursor.Visitor visitor)
             throws RocksDBException {
         for (KeyRange subrange : ranges) {
             byte[] refusedKey = source.visitRows(subrange, reverse, options.get(), visitor);

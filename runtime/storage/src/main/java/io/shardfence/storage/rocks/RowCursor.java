@@ -39,7 +39,13 @@ final class RowCursor implements AutoCloseable {
     }
 
     /** {@code points} replace those of {@code overlay}, and close with the cursor. */
-    RowCursor(RocksDB database, ReadOptions options, KeyRange range, boolean reverse, SortedOverlay overlay, PointSource points) {
+    RowCursor(
+            RocksDB database,
+            ReadOptions options,
+            KeyRange range,
+            boolean reverse,
+            SortedOverlay overlay,
+            PointSource points) {
         this.overlay = overlay;
         this.reverse = reverse;
         this.points = points;

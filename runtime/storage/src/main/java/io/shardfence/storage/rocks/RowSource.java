@@ -9,7 +9,8 @@ import org.rocksdb.RocksDBException;
 /** The unchanging rows that a {@link RocksSnapshot} reads, from any thread. */
 interface RowSource {
     /** Returns the key that {@code visitor} refused, or null if it took all. It closes {@code options}. */
-    byte @Nullable [] visitRows(KeyRange range, boolean reverse, ReadOptions options, RowCursor.Visitor visitor) throws RocksDBException;
+    byte @Nullable [] visitRows(KeyRange range, boolean reverse, ReadOptions options, RowCursor.Visitor visitor)
+            throws RocksDBException;
 
     /** Returns a filter that skips the table files without rows of {@code minVersion} or later, or null if none is known. */
     default @Nullable AbstractTableFilter createFilter(int minVersion) throws RocksDBException {

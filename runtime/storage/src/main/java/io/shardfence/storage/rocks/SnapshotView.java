@@ -53,7 +53,8 @@ final class SnapshotView {
     }
 
     /** {@code acquiredBase} must be a result of {@link #acquireBase}. */
-    RowCursor openCursor(RocksDB database, ReadOptions options, KeyRange subrange, boolean reverse, SharedSnapshot acquiredBase) {
+    RowCursor openCursor(
+            RocksDB database, ReadOptions options, KeyRange subrange, boolean reverse, SharedSnapshot acquiredBase) {
         options.setSnapshot(acquiredBase.snapshot());
         PreservedRows rows = preservedRows;
         return rows == null
@@ -62,7 +63,7 @@ final class SnapshotView {
                         database,
                         options,
                         subrange,
- reverse,
+                        reverse,
                         overlay,
                         rows.openSource(database, subrange, reverse, overlay.iteratePoints(subrange, reverse)));
     }

@@ -1,9 +1,9 @@
 package io.shardfence.storage.rocks;
 
-import java.util.NavigableMap;
 import io.shardfence.protocol.env.KeyRange;
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -70,7 +70,8 @@ final class SortedOverlay {
     }
 
     /** Returns the deleted range that hides the database's {@code key}, or null if there is none. */
-    @Nullable KeyRange findDeletedRange(byte[] key) {
+    @Nullable
+    KeyRange findDeletedRange(byte[] key) {
         RangeMap.Entry<Boolean> entry = deletedRanges.findEntry(key);
         return entry == null ? null : entry.range();
     }

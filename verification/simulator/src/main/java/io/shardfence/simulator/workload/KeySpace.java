@@ -1,9 +1,9 @@
 package io.shardfence.simulator.workload;
 
-import io.shardfence.protocol.Counters;
 import com.google.protobuf.ByteString;
 import io.shardfence.checker.OperationLog;
 import io.shardfence.protocol.ChunkSpace;
+import io.shardfence.protocol.Counters;
 import io.shardfence.protocol.Positions;
 import io.shardfence.shard.state.ShardState;
 import java.nio.charset.StandardCharsets;
@@ -72,7 +72,8 @@ public final class KeySpace {
     }
 
     static ByteString encodeKey(int key) {
-        return ByteString.copyFromUtf8(key < FIRST_TAGGED_KEY ? PREFIX + key : "{" + PREFIX + getTag(key) + "}" + PREFIX + key);
+        return ByteString.copyFromUtf8(
+                key < FIRST_TAGGED_KEY ? PREFIX + key : "{" + PREFIX + getTag(key) + "}" + PREFIX + key);
     }
 
     static int decodeKey(ByteString key) {

@@ -1,20 +1,20 @@
 package io.shardfence.simulator.workload;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.checker.AtomicPair;
 import io.shardfence.checker.OperationLog;
 import io.shardfence.checker.OperationType;
 import io.shardfence.client.DataResult;
-import io.shardfence.protocol.wire.Step;
 import io.shardfence.protocol.Steps;
 import io.shardfence.protocol.wire.KeyWatch;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.Row;
+import io.shardfence.protocol.wire.Step;
 import io.shardfence.recording.Observations;
 import io.shardfence.routing.TagRange;
 import io.shardfence.routing.TagTransaction;
 import io.shardfence.simulator.cluster.Draws;
 import io.shardfence.simulator.cluster.SimulatedClient;
-import io.shardfence.checker.AtomicPair;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -22,6 +22,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
+
 /**
  * Runs transactions and range reads on the keys of a tag: a pair that is only written together, a counter, and the key that is the tag
  * itself, which other workloads write too.
@@ -86,7 +87,10 @@ final class TagWorkload {
             List<Integer> keys = List.of(pair.firstKey(), tag, pair.secondKey());
             long valueId = recorder.createValueId();
             List<Integer> indexes = recordInvocations(OperationType.SET, keys, valueId);
-            runSteps(createSteps(OperationKind.OPERATION_KIND_SET, keys, valueId), List.of(), results -> recordCompletions(indexes, results.get(0)));
+            runSteps(
+                    createSteps(OperationKind.OPERATION_KIND_SET, keys, valueId),
+                    List.of(),
+                    results -> recordCompletions(indexes, results.get(0)));
         }
 
         void insertPair() {
@@ -100,7 +104,8 @@ final class TagWorkload {
             long invokeNs = recorder.readClockNs();
             List<Integer> indexes = recordInvocations(OperationType.DELETE, pairKeys, 0);
             List<Step> steps = pairKeys.stream()
-                    .map(key -> Steps.beginStep(OperationKind.OPERATION_KIND_DELETE, KeySpace.encodeKey(key), ByteString.EMPTY)
+                    .map(key -> Steps.beginStep(
+                                    OperationKind.OPERATION_KIND_DELETE, KeySpace.encodeKey(key), ByteString.EMPTY)
                             .setReturnsValue(true)
                             .build())
                     .toList();
@@ -131,20 +136,33 @@ final class TagWorkload {
             indexes.forEach(index -> log.recordPreviousValue(index, previousValue));
             List<Step> steps = new ArrayList<>(createSteps(OperationKind.OPERATION_KIND_SET, pairKeys, valueId));
             if (watches.isEmpty()) {
-                steps.set(0, steps.get(0).toBuilder().setExpectedValue(KeySpace.encodeValue(previousValue)).build());
+                steps.set(
+                        0,
+                        steps.get(0).toBuilder()
+                                .setExpectedValue(KeySpace.encodeValue(previousValue))
+                                .build());
             }
-            runSteps(Steps.joinSteps(steps), watches, results -> recordCompletions(
-                    indexes, results.get(0).status() == DataResult.Status.NO_MATCH ? TagTransaction.WATCH_FAILED : results.get(0)));
+            runSteps(
+                    Steps.joinSteps(steps),
+                    watches,
+                    results -> recordCompletions(
+                            indexes,
+                            results.get(0).status() == DataResult.Status.NO_MATCH
+                                    ? TagTransaction.WATCH_FAILED
+                                    : results.get(0)));
         }
 
         void increment() {
             int key = KeySpace.getTaggedKey(tag, COUNTER_INDEX);
             int index = log.recordIncrement(key, recorder.readClockNs());
-            runSteps(List.of(Steps.createIncrement(KeySpace.encodeKey(key), 1)), List.of(), results -> log.recordCompletion(
-                    index,
-                    Observations.toOperationResult(results.get(0)),
-                    TransactionWorkload.decodeValue(results.get(0)),
-                    recorder.readClockNs()));
+            runSteps(
+                    List.of(Steps.createIncrement(KeySpace.encodeKey(key), 1)),
+                    List.of(),
+                    results -> log.recordCompletion(
+                            index,
+                            Observations.toOperationResult(results.get(0)),
+                            TransactionWorkload.decodeValue(results.get(0)),
+                            recorder.readClockNs()));
         }
 
         /** {@code onValue} runs after a delay, if the read has succeeded. */
@@ -166,15 +184,19 @@ final class TagWorkload {
         void readRange() {
             long invokeNs = recorder.readClockNs();
             TagRange range = new TagRange(
-                    KeySpace.encodeKey(pair.firstKey()), KeySpace.encodeKey(KeySpace.getTaggedKey(tag, COUNTER_INDEX)), random.nextBoolean());
+                    KeySpace.encodeKey(pair.firstKey()),
+                    KeySpace.encodeKey(KeySpace.getTaggedKey(tag, COUNTER_INDEX)),
+                    random.nextBoolean());
             TagRange.Pager pager = range.createPager(null, Long.MAX_VALUE, true);
             client.client().scanKeys(pager.createRequest(pairKeys.size()), timeoutMs, result -> {
                 // Only a single page is one instant.
                 if (result.isOk() && !result.reply().hasNext()) {
-                    List<DataResult> results = new ArrayList<>(
-                            Collections.nCopies(pairKeys.size(), new DataResult(DataResult.Status.NO_MATCH, ByteString.EMPTY, "")));
+                    List<DataResult> results = new ArrayList<>(Collections.nCopies(
+                            pairKeys.size(), new DataResult(DataResult.Status.NO_MATCH, ByteString.EMPTY, "")));
                     for (Row row : pager.acceptPage(result.reply())) {
-                        results.set(pairKeys.indexOf(KeySpace.decodeKey(row.getKey())), new DataResult(DataResult.Status.OK, row.getValue(), ""));
+                        results.set(
+                                pairKeys.indexOf(KeySpace.decodeKey(row.getKey())),
+                                new DataResult(DataResult.Status.OK, row.getValue(), ""));
                     }
                     recordPairRead(invokeNs, results);
                 }
@@ -185,7 +207,8 @@ final class TagWorkload {
             if (results.get(0).isFailure()) {
                 return;
             }
-            List<Long> values = results.stream().map(TransactionWorkload::decodeValue).toList();
+            List<Long> values =
+                    results.stream().map(TransactionWorkload::decodeValue).toList();
             for (int index = 0; index < pairKeys.size(); index++) {
                 log.recordCompletion(
                         log.recordInvocation(OperationType.GET, pairKeys.get(index), 0, invokeNs),
@@ -203,13 +226,16 @@ final class TagWorkload {
 
     private static List<Step> createSteps(OperationKind kind, List<Integer> keys, long valueId) {
         return keys.stream()
-                .map(key -> Steps.beginStep(kind, KeySpace.encodeKey(key), KeySpace.encodeValue(valueId)).build())
+                .map(key -> Steps.beginStep(kind, KeySpace.encodeKey(key), KeySpace.encodeValue(valueId))
+                        .build())
                 .toList();
     }
 
     private List<Integer> recordInvocations(OperationType type, List<Integer> keys, long valueId) {
         long invokeNs = recorder.readClockNs();
-        return keys.stream().map(key -> log.recordInvocation(type, key, valueId, invokeNs)).toList();
+        return keys.stream()
+                .map(key -> log.recordInvocation(type, key, valueId, invokeNs))
+                .toList();
     }
 
     private void recordCompletions(List<Integer> indexes, DataResult result) {

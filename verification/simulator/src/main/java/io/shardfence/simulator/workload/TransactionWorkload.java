@@ -1,16 +1,16 @@
 package io.shardfence.simulator.workload;
 
-import io.shardfence.protocol.wire.Step;
-import io.shardfence.protocol.Steps;
-import io.shardfence.protocol.wire.KeyWatch;
-import io.shardfence.routing.TagTransaction;
 import com.google.protobuf.ByteString;
 import io.shardfence.checker.OperationLog;
 import io.shardfence.checker.OperationResult;
 import io.shardfence.checker.OperationType;
 import io.shardfence.client.DataResult;
+import io.shardfence.protocol.Steps;
+import io.shardfence.protocol.wire.KeyWatch;
 import io.shardfence.protocol.wire.OperationKind;
+import io.shardfence.protocol.wire.Step;
 import io.shardfence.recording.Observations;
+import io.shardfence.routing.TagTransaction;
 import io.shardfence.simulator.cluster.Draws;
 import io.shardfence.simulator.cluster.SimulatedClient;
 import io.shardfence.simulator.cluster.Violation;
@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /** Runs SET GET, and WATCH, GET and a transaction. Each write is recorded with the value that it must have replaced. */
 final class TransactionWorkload {
@@ -50,7 +49,11 @@ final class TransactionWorkload {
                         timeoutMs,
                         watch -> {
                             if (!watch.isFailure() && !isStopped.getAsBoolean()) {
-                                readAndWrite(client, key, TagTransaction.createWatch(KeySpace.encodeKey(key), watch), timeoutMs);
+                                readAndWrite(
+                                        client,
+                                        key,
+                                        TagTransaction.createWatch(KeySpace.encodeKey(key), watch),
+                                        timeoutMs);
                             }
                         });
     }
@@ -73,7 +76,9 @@ final class TransactionWorkload {
         long valueId = recorder.createValueId();
         int index = log.recordInvocation(OperationType.SET, key, valueId, recorder.readClockNs());
         log.recordPreviousValue(index, readValue);
-        Step step = Steps.beginStep(OperationKind.OPERATION_KIND_SET, KeySpace.encodeKey(key), KeySpace.encodeValue(valueId)).build();
+        Step step = Steps.beginStep(
+                        OperationKind.OPERATION_KIND_SET, KeySpace.encodeKey(key), KeySpace.encodeValue(valueId))
+                .build();
         runTransaction(client, new TagTransaction(List.of(step), List.of(watch)), timeoutMs, results -> {
             DataResult result = results.get(0);
             OperationResult recorded = result.isFailure() ? Observations.toOperationResult(result) : OperationResult.OK;
@@ -86,7 +91,8 @@ final class TransactionWorkload {
         long valueId = recorder.createValueId();
         long invokeNs = recorder.readClockNs();
         int index = log.recordInvocation(type, key, valueId, invokeNs);
-        Step step = Steps.beginStep(Observations.toOperationKind(type), KeySpace.encodeKey(key), KeySpace.encodeValue(valueId))
+        Step step = Steps.beginStep(
+                        Observations.toOperationKind(type), KeySpace.encodeKey(key), KeySpace.encodeValue(valueId))
                 .setReturnsValue(true)
                 .build();
         runTransaction(client, new TagTransaction(List.of(step)), timeoutMs, results -> {
@@ -108,13 +114,21 @@ final class TransactionWorkload {
     /** {@code callback} gets the result of each step. */
     static void runTransaction(
             SimulatedClient client, TagTransaction transaction, long timeoutMs, Consumer<List<DataResult>> callback) {
-        client.client().execute(transaction.getKind(), transaction.getFirstKey(), transaction.encodeValue(), timeoutMs, result -> {
-            List<DataResult> results = transaction.getStepResults(result);
-            if (results.stream().anyMatch(step -> step.status() == DataResult.Status.INVALID)) {
-                throw new Violation("ValidRequest", "a transaction of " + transaction.getFirstKey() + " was invalid: " + results);
-            }
-            callback.accept(results);
-        });
+        client.client()
+                .execute(
+                        transaction.getKind(),
+                        transaction.getFirstKey(),
+                        transaction.encodeValue(),
+                        timeoutMs,
+                        result -> {
+                            List<DataResult> results = transaction.getStepResults(result);
+                            if (results.stream().anyMatch(step -> step.status() == DataResult.Status.INVALID)) {
+                                throw new Violation(
+                                        "ValidRequest",
+                                        "a transaction of " + transaction.getFirstKey() + " was invalid: " + results);
+                            }
+                            callback.accept(results);
+                        });
     }
 
     static long decodeValue(DataResult read) {
