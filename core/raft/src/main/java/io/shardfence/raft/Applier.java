@@ -71,6 +71,10 @@ final class Applier {
         return machine != null && machine.allowsPromotion(learner, leavingVoters);
     }
 
+    int getCopiedFromNode() {
+        return machine == null ? 0 : machine.getCopiedFromNode();
+    }
+
     long getCompleteIndex() {
         return machine == null ? Long.MAX_VALUE : machine.getCompleteIndex();
     }

@@ -1,5 +1,8 @@
 package io.shardfence.raft;
 
+import java.util.ArrayList;
+import java.util.Objects;
+import io.shardfence.protocol.wire.TableFile;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.wire.RaftRebuild;
 import io.shardfence.protocol.wire.RaftSnapshotPage;
@@ -23,6 +26,10 @@ final class IncomingSnapshot {
     private static final long STALL_TIMEOUT_MS = 60_000;
 
     private static final long MIN_SILENCE_TIMEOUT_MS = 10_000;
+    /** A store's file waits this long for a compaction or for the removal of the old rows. Then its rows are requested instead. */
+    private static final long REFUSAL_TIMEOUT_MS = 5_000;
+
+    private static final long REFUSAL_RETRY_DELAY_MS = 100;
 
     private final RaftGroup group;
     private final HostContext host;
@@ -107,7 +114,7 @@ final class IncomingSnapshot {
                     ? RebuildWait.REBUILD_WAIT_DISK_SPACE
                     : RebuildWait.REBUILD_WAIT_SOURCE;
         }
-        Fetch fetch = tables.getFirst().fetch;
+        Fetch fetch = tables.getFirst().findRunningFetch();
         return switch (fetch == null ? Fetch.WaitReason.DISK : fetch.getWaitReason()) {
             case SOURCE -> RebuildWait.REBUILD_WAIT_SOURCE;
             case NETWORK -> RebuildWait.REBUILD_WAIT_NETWORK;
@@ -138,9 +145,7 @@ final class IncomingSnapshot {
     }
 
     void onTick() {
-        if (isPaused()) {
-            discardTables();
-        }
+        if (isPaused() && !tables.isEmpty()) { discardFrom(tables.getFirst()); }
         long receivedByteCount = getReceivedByteCount();
         if (receivedByteCount > lastReceivedByteCount) {
             lastProgressMs = host.getNowMs();
@@ -160,13 +165,18 @@ final class IncomingSnapshot {
         ingestTables();
     }
 
+    /** The next transfer, or the next start, deletes the rows beyond the recorded key. */
     void close() {
-        discardTables();
+        tables.forEach(ArrivingTable::deleteFiles);
+        tables.clear();
     }
 
-    private void discardTables() {
-        tables.forEach(ArrivingTable::discard);
-        tables.clear();
+    /** The later files could hold the space that {@code first} needs, and the sender exports them again with it. */
+    private void discardFrom(ArrivingTable first) {
+        while (tables.contains(first)) {
+            tables.removeLast().deleteFiles();
+        }
+        first.deleteIngestedRows();
     }
 
     private long getWriteBudgetBytes() {
@@ -176,7 +186,7 @@ final class IncomingSnapshot {
     /** A table counts only once the store has it, so one whose ingestion fails is fetched again like any other. */
     private void ingestTables() {
         ByteString previousKey = record.getNextKey();
-        while (!tables.isEmpty() && tables.getFirst().stored) {
+        while (!tables.isEmpty() && tables.getFirst().isStored()) {
             RaftSnapshotPage table = tables.removeFirst().table;
             record = record.toBuilder()
                     .setNextKey(table.getEndKey())
@@ -210,58 +220,74 @@ final class IncomingSnapshot {
                 record.getSource(), group.getAppendLane(), group.createMessage().setSnapshotRequest(request));
     }
 
-    private final class ArrivingTable implements FetchListener {
+    /** A page with its files, which are ingested in their order. */
+    private final class ArrivingTable {
         final RaftSnapshotPage table;
-        /** Null once the fetch has ended. */
-        @Nullable
-        Fetch fetch;
-
+        final List<ArrivingFile> files = new ArrayList<>();
+        int ingestedFileCount;
         boolean ingesting;
-        boolean stored;
+        /** When the store first refused the file, and when it may get it again. */
+        long firstRefusalMs = Long.MAX_VALUE;
+
+        long nextIngestionMs = Long.MIN_VALUE;
 
         ArrivingTable(RaftSnapshotPage table) {
             this.table = table;
-            stored = !table.hasFile();
             if (table.hasFile()) {
-                compressionRatio = (double) table.getFile().getByteCount()
-                        / Math.max(table.getRowByteCount(), table.getFile().getByteCount());
-                fetch = host.transfers.fetchSnapshotTable(table.getFile(), record.getSource(), this);
+                compressionRatio = (double) getFileByteCount() / Math.max(table.getRowByteCount(), getFileByteCount());
+                files.add(new ArrivingFile(table.getFile()));
             }
+            if (table.hasChanges()) {
+                files.add(new ArrivingFile(table.getChanges()));
+            }
+        }
+
+        boolean isStored() {
+            return ingestedFileCount == files.size();
         }
 
         /** Counts keys and values, like the estimate of the total. */
         long getReceivedByteCount() {
-            double fraction = fetch == null
-                    ? 1
-                    : (double) fetch.getReceivedByteCount() / table.getFile().getByteCount();
-            return (long) (fraction * table.getRowByteCount());
+            double byteCount = files.stream().mapToLong(ArrivingFile::getReceivedByteCount).sum();
+            return (long) (byteCount / Math.max(1, getFileByteCount()) * table.getRowByteCount());
         }
 
-        @Override
-        public void onFetched() {
-            fetch = null;
-            ingestTables();
-        }
-
-        @Override
-        public void onUnavailable() {
-            failedTableId = table.getFile().getId();
-            discardFromHere();
-            sendPull();
-        }
-
-        @Override
-        public void onNoSpace() {
-            noSpaceUntilMs = host.getNowMs() + NO_SPACE_DELAY_MS;
-            spaceCheck.recordRefusal(record.getTransferId(), compressionRatio);
-            discardFromHere();
+        @Nullable
+        Fetch findRunningFetch() {
+            return files.stream().map(file -> file.fetch).filter(Objects::nonNull).findFirst().orElse(null);
         }
 
         void ingestIfFetched() {
-            if (fetch == null && !ingesting) {
-                ingesting = true;
-                host.stateStore.ingestTable(table.getFile().getId(), null, this::onIngestionEnd);
+            if (findRunningFetch() != null || ingesting || host.getNowMs() < nextIngestionMs) {
+                return;
             }
+            ingesting = true;
+            long id = files.get(ingestedFileCount).description.getId();
+            if (awaitsStoreFile()) {
+                host.stateStore.ingestStoreFile(id, this::onIngestionEnd);
+            } else {
+                host.stateStore.ingestTable(id, null, this::onIngestionEnd);
+            }
+        }
+
+        /** The page that replaces this one may lack the deletions of the outdated rows in a store's file. */
+        void deleteIngestedRows() {
+            if (table.getIsStoreFile() && (ingesting || ingestedFileCount > 0)) {
+                host.hitProbe(RaftProbe.STORE_FILE_DISCARDED);
+                host.stateStore.deleteRange(table.getStartKey().toByteArray(), endKey.toByteArray());
+            }
+        }
+
+        void deleteFiles() {
+            files.forEach(ArrivingFile::delete);
+        }
+
+        private long getFileByteCount() {
+            return table.getFile().getByteCount() + table.getChanges().getByteCount();
+        }
+
+        private boolean awaitsStoreFile() {
+            return table.getIsStoreFile() && ingestedFileCount == 0;
         }
 
         /** A discarded table's file is deleted already, which at worst has made its ingestion fail. */
@@ -269,31 +295,68 @@ final class IncomingSnapshot {
             if (!tables.contains(this)) {
                 return;
             }
+            ingesting = false;
+            long nowMs = host.getNowMs();
             if (succeeded) {
-                stored = true;
-                noSpaceUntilMs = host.getNowMs() < noSpaceUntilMs ? noSpaceUntilMs : Long.MIN_VALUE;
-                discard();
+                if (awaitsStoreFile()) {
+                    host.hitProbe(RaftProbe.STORE_FILE_INGESTED);
+                }
+                files.get(ingestedFileCount++).delete();
+                noSpaceUntilMs = nowMs < noSpaceUntilMs ? noSpaceUntilMs : Long.MIN_VALUE;
                 ingestTables();
+            } else if (awaitsStoreFile() && nowMs - REFUSAL_TIMEOUT_MS < firstRefusalMs) {
+                firstRefusalMs = Math.min(firstRefusalMs, nowMs);
+                nextIngestionMs = nowMs + REFUSAL_RETRY_DELAY_MS;
             } else {
                 host.hitProbe(RaftProbe.SNAPSHOT_INGESTION_FAILED);
-                onUnavailable();
+                requestAgain();
             }
         }
 
-        void discard() {
-            if (fetch != null) {
-                fetch.cancel();
-            }
-            if (table.hasFile()) {
-                host.transfers.getFiles().delete(table.getFile().getId());
-            }
+        private void requestAgain() {
+            failedTableId = table.getFile().getId();
+            discardFrom(this);
+            sendPull();
         }
 
-        /** The later files could hold the space that this one needs, and the sender exports them again with it. */
-        private void discardFromHere() {
-            fetch = null;
-            while (tables.contains(this)) {
-                tables.removeLast().discard();
+        private final class ArrivingFile implements FetchListener {
+            final TableFile description;
+            /** Null once the fetch has ended. */
+            @Nullable
+            Fetch fetch;
+
+            ArrivingFile(TableFile description) {
+                this.description = description;
+                fetch = host.transfers.fetchSnapshotTable(description, record.getSource(), this);
+            }
+
+            long getReceivedByteCount() {
+                return fetch == null ? description.getByteCount() : fetch.getReceivedByteCount();
+            }
+
+            void delete() {
+                if (fetch != null) {
+                    fetch.cancel();
+                }
+                host.transfers.getFiles().delete(description.getId());
+            }
+
+            @Override
+            public void onFetched() {
+                fetch = null;
+                ingestTables();
+            }
+
+            @Override
+            public void onUnavailable() {
+                requestAgain();
+            }
+
+            @Override
+            public void onNoSpace() {
+                noSpaceUntilMs = host.getNowMs() + NO_SPACE_DELAY_MS;
+                spaceCheck.recordRefusal(record.getTransferId(), compressionRatio);
+                discardFrom(ArrivingTable.this);
             }
         }
     }

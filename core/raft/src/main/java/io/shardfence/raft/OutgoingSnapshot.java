@@ -18,15 +18,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A storage snapshot of one group, exported as table files a few ahead of its receiver, from any key that it names. */
 final class OutgoingSnapshot {
-    private static final int MAX_TABLE_COUNT = 16;
-    private static final int MAX_FULL_TABLE_COUNT = 3;
     /** After this long without progress, other transfers go first. */
     private static final long STALL_TIMEOUT_MS = 10_000;
     /** A live receiver that is silent for this long has forgotten the transfer. */
     private static final long SILENCE_TIMEOUT_MS = 30_000;
-
-    /** An export that runs for this long has met a hung disk or damaged rows. */
-    private static final long EXPORT_TIMEOUT_MS = 30_000;
 
     static final long MAX_DISCONNECTION_MS = 300_000;
 
@@ -36,33 +31,31 @@ final class OutgoingSnapshot {
     private final RaftGroup group;
     private final HostContext host;
     private final RaftAppliedState state;
-    private final StoreSnapshot snapshot;
-    private final ByteString endKey;
+    private final SnapshotExporter exporter;
     private final long rowByteCount;
     private final long writeBudgetBytes;
     private final long appendedBytesAtStart;
-    private final ArrayDeque<RaftSnapshotPage> tables = new ArrayDeque<>();
+    
     private final Stopwatch silence = new Stopwatch();
     private final Stopwatch lackOfSpace = new Stopwatch();
     private @Nullable RaftSnapshotPull lastPull;
 
-    private long exportDeadlineMs = Long.MAX_VALUE;
+    
     private long lastHeardMs;
     private long lastProgressMs;
     private boolean durable;
-    private boolean exporting;
-    private boolean exportFailed;
+    
     private boolean closed;
 
     private OutgoingSnapshot(RaftOutgoingSnapshot record, StoreSnapshot snapshot, RaftGroup group, HostContext host) {
-        this.snapshot = snapshot;
+        
         this.group = group;
         this.host = host;
         node = record.getReceiver();
         id = record.getTransferId();
         state = record.getState();
         rowByteCount = record.getRowByteCount();
-        endKey = ByteString.copyFrom(StorageFormat.getGroupEnd(group.id));
+        exporter = new SnapshotExporter(group, host, snapshot, this::onPageReady);
         writeBudgetBytes = host.budget.backlogBytes();
         appendedBytesAtStart = host.appendedBytes;
         lastHeardMs = host.getNowMs();
@@ -107,7 +100,7 @@ final class OutgoingSnapshot {
     }
 
     boolean isActive() {
-        return host.peers.isAlive(node) && (exporting || host.getNowMs() - lastProgressMs < STALL_TIMEOUT_MS);
+        return host.peers.isAlive(node) && (exporter.isExporting() || host.getNowMs() - lastProgressMs < STALL_TIMEOUT_MS);
     }
 
     /** A storage snapshot keeps overwritten rows on the disk, so one that makes no progress outlives only so many writes. */
@@ -116,15 +109,15 @@ final class OutgoingSnapshot {
         if (!host.peers.isAlive(node)) {
             silence.reset();
         }
-        boolean stalled = !exporting && nowMs - lastProgressMs >= STALL_TIMEOUT_MS;
+        boolean stalled = !exporter.isExporting() && nowMs - lastProgressMs >= STALL_TIMEOUT_MS;
         return silence.measureMs(nowMs) >= SILENCE_TIMEOUT_MS
-                || nowMs >= exportDeadlineMs
+                || nowMs >= exporter.getDeadlineMs()
                 || nowMs - lastHeardMs >= MAX_DISCONNECTION_MS
                 || (stalled && host.appendedBytes - appendedBytesAtStart > writeBudgetBytes)
                 || (stalled && !group.getMembers().contains(node))
                 // A receiver that lacks space may have enough for the present rows.
                 || (stalled && group.applier.getRowByteCount() < rowByteCount - rowByteCount / 10)
-                || (exportFailed && tables.isEmpty() && lackOfSpace.measureMs(nowMs) >= STALL_TIMEOUT_MS);
+                || (exporter.isBlockedByFailure() && lackOfSpace.measureMs(nowMs) >= STALL_TIMEOUT_MS);
     }
 
     void onRequest(RaftSnapshotRequest request) {
@@ -143,34 +136,13 @@ final class OutgoingSnapshot {
                 host.pacer.leaseBudgetUs(Pacer.UNLIMITED_BUDGET_US);
             }
             lastPull = pull;
-            deleteUnneededTables(pull);
-            exportNextTable();
+            exporter.onPull(pull);
         }
         sendReply();
     }
 
-    void exportNextTable() {
-        long tableBytes = host.budget.tableBytes();
-        ByteString startKey = getExportKey();
-        if (exporting
-                || startKey.equals(endKey)
-                || tables.size() >= MAX_TABLE_COUNT
-                || tables.stream().mapToLong(RaftSnapshotPage::getRowByteCount).sum()
-                        >= MAX_FULL_TABLE_COUNT * tableBytes) {
-            return;
-        }
-        exporting = true;
-        List<KeyRange> ranges = List.of(new KeyRange(startKey.toByteArray(), endKey.toByteArray()));
-        exportDeadlineMs = host.getNowMs() + EXPORT_TIMEOUT_MS;
-        RowCheck check = group.applier.createRowCheck();
-        boolean[] isIntact = {true};
-        RowCheck recordingCheck = (key, value) -> isIntact[0] &= check.checkRow(key, value);
-        snapshot.exportTable(ranges, 0, new byte[0], tableBytes, recordingCheck, export -> {
-            onExport(startKey, export);
-            if (!isIntact[0]) {
-                group.applier.reportDamagedRow();
-            }
-        });
+    void startExports() {
+        exporter.startExports();
     }
 
     void sendReply() {
@@ -182,7 +154,7 @@ final class OutgoingSnapshot {
             reply.setState(state)
                     .setRowByteCount(rowByteCount)
                     .setWriteBudgetBytes(writeBudgetBytes)
-                    .addAllTables(tables);
+                    .addAllTables(exporter.listReadyPages());
         }
         group.send(node, group.getAppendLane(), group.createMessage().setSnapshotReply(reply));
     }
@@ -190,59 +162,12 @@ final class OutgoingSnapshot {
     void close() {
         closed = true;
 
-        snapshot.close();
-        tables.forEach(this::deleteFile);
+        exporter.close();
     }
 
-    /** Nothing is exported before the receiver has accepted the offer. */
-    private ByteString getExportKey() {
-        if (!tables.isEmpty()) {
-            return tables.getLast().getEndKey();
-        }
-        return lastPull == null ? endKey : lastPull.getNextKey();
-    }
-
-    /** Keeps the tables from the receiver's next key up to the one that failed. */
-    private void deleteUnneededTables(RaftSnapshotPull pull) {
-        while (!tables.isEmpty() && !tables.getFirst().getStartKey().equals(pull.getNextKey())) {
-            deleteFile(tables.removeFirst());
-        }
-        while (tables.stream()
-                .anyMatch(table -> table.hasFile() && table.getFile().getId() == pull.getFailedTableId())) {
-            host.hitProbe(RaftProbe.SNAPSHOT_TABLE_EXPORTED_AGAIN);
-            deleteFile(tables.removeLast());
-        }
-    }
-
-    private void onExport(ByteString startKey, TableExport export) {
-        exporting = false;
-        exportDeadlineMs = Long.MAX_VALUE;
-        exportFailed = export.failed();
-        if (exportFailed) {
-            return;
-        }
+    private void onPageReady() {
         lackOfSpace.reset();
         lastProgressMs = host.getNowMs();
-
-        RaftSnapshotPage.Builder table = RaftSnapshotPage.newBuilder()
-                .setStartKey(startKey)
-                .setEndKey(export.nextKey() == null ? endKey : ByteString.copyFrom(export.nextKey()))
-                .setRowByteCount(export.rowByteCount());
-        if (export.table() != null) {
-            table.setFile(export.table());
-        }
-        if (startKey.equals(getExportKey())) {
-            tables.add(table.build());
-            sendReply();
-        } else {
-            deleteFile(table.build());
-        }
-        exportNextTable();
-    }
-
-    private void deleteFile(RaftSnapshotPage table) {
-        if (table.hasFile()) {
-            host.transfers.getFiles().deleteExport(table.getFile().getId());
-        }
+        sendReply();
     }
 }

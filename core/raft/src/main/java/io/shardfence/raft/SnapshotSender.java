@@ -72,7 +72,7 @@ final class SnapshotSender {
                 closeSnapshot(snapshot.node);
                 sendEnd(snapshot.node, snapshot.id);
             } else {
-                snapshot.exportNextTable();
+                snapshot.startExports();
             }
         }
         return true;

@@ -66,6 +66,11 @@ public interface StateMachine {
     /** A check from {@link #createRowCheck} has rejected a row, which was not sent. */
     default void onDamagedRow() {}
 
+    /** Returns the node of whose state this one is a copy that has not been compared with a second replica, or 0. */
+    default int getCopiedFromNode() {
+        return 0;
+    }
+
     /** Asked at each tick of the leader while {@code learner} is caught up. One of {@code leavingVoters} is removed after its promotion. */
     default boolean allowsPromotion(int learner, List<Integer> leavingVoters) {
         return true;

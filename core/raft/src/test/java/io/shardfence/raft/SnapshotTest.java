@@ -333,6 +333,34 @@ class SnapshotTest {
     }
 
     @Test
+    void receiverThatRefusesTheStoresFilesGetsRows() {
+        TestCluster cluster = createWithLaggingNode();
+        cluster.restartNode(3);
+        cluster.getNode(3).stateStore.setRefusesStoreFiles(true);
+
+        assertTransferEndsWithoutRestart(cluster);
+
+        assertThat(cluster.getProbeCount(RaftProbe.STORE_FILE_INGESTED)).isZero();
+        assertThat(cluster.getProbeCount(RaftProbe.SNAPSHOT_INGESTION_FAILED)).isBetween(1, 4);
+    }
+
+    /** An export of rows has no deletions. The machine checks its rows when it is opened. */
+    @Test
+    void storeFileWhoseChangesAreDiscardedLeavesNoDeletedRow() {
+        int discardCount = 0;
+        for (int commandCount = 1; commandCount <= 20; commandCount++) {
+            TestCluster cluster = createWithLaggingNode();
+            cluster.commitCommands(commandCount);
+            cluster.restartNode(3);
+            cluster.getNode(3).stateStore.getTableFiles().setDamagesVerifiedFiles(true);
+
+            assertTransferEndsWithoutRestart(cluster);
+            discardCount += cluster.getProbeCount(RaftProbe.STORE_FILE_DISCARDED);
+        }
+        assertThat(discardCount).isPositive();
+    }
+
+    @Test
     void pausedTransferFetchesNothingAndThenEndsWithoutARestart() {
         TestCluster cluster = createWithLaggingNode();
         startSlowTransfer(cluster);

@@ -14,7 +14,7 @@ import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
-/** A shard leader's rule that a learner replaces a working voter only after a pass of the scrub has found it equal to the voters.
+/** A shard leader's rule that a learner replaces a working voter only after a {@link CopyComparison} or a pass of the scrub has found it equal to that voter.
  * The voter that leaves may have a row that the learner's source lacked. See journal/decisions/learner-comparison.md. */
 final class LearnerComparison {
     /** A live member that has been unusable for this long counts as absent, so that one which cannot keep up can be replaced. */
@@ -22,13 +22,16 @@ final class LearnerComparison {
 
     private final ShardState state;
     private final Replica replica;
+ private final CopyComparison comparison;
     private final LongSupplier clockMs;
     /** The learners that are ready for their promotion, and that the latest pass does not include. */
     private final Set<Integer> waitingLearners = new TreeSet<>();
 
     private final Map<Integer, Long> unusableSinceMsByNode = new TreeMap<>();
+ private List<Integer> lastLeavingVoters = List.of();
 
-    LearnerComparison(ShardState state, Replica replica, LongSupplier clockMs) {
+    LearnerComparison(ShardState state, Replica replica, CopyComparison comparison, LongSupplier clockMs) {
+ this.comparison = comparison;
         this.state = state;
         this.replica = replica;
         this.clockMs = clockMs;
@@ -41,7 +44,12 @@ final class LearnerComparison {
             return true;
         }
         ScrubProgress progress = state.getScrub();
+        if (!progress.getLearnersList().contains(learner) && comparison.includesNodes(Stream.concat(Stream.of(learner), leavingVoters.stream()).toList())) {
+            waitingLearners.remove(learner);
+            return !comparison.isRunning() && progress.getDisputesCount() == 0 && !comparison.isUncomparedCopy(learner);
+        }
         if (!progress.getLearnersList().contains(learner)) {
+            lastLeavingVoters = leavingVoters;
             waitingLearners.add(learner);
             return false;
         }
@@ -52,9 +60,27 @@ final class LearnerComparison {
     boolean needsPass() {
         waitingLearners.removeIf(
                 node -> !isLearner(node) || state.getScrub().getLearnersList().contains(node));
-        return !waitingLearners.isEmpty()
-                && state.getScrub().getDisputesCount() == 0
+        return !waitingLearners.isEmpty() && !comparison.isRunning() && state.getScrub().getDisputesCount() == 0
                 && listRunningLearners().isEmpty();
+    }
+
+    /** Returns the nodes that a {@link CopyComparison} must have in order to replace the pass of {@link #needsPass}. */
+    List<Integer> listWaitingNodes() {
+        return needsPass()
+                ? Stream.of(waitingLearners, lastLeavingVoters, comparison.getNodes().stream().filter(this::isLearner).toList())
+                        .flatMap(Collection::stream)
+                        .filter(this::isPresentMember)
+                        .toList()
+                : List.of();
+    }
+
+    /** The learners that still wait ask again at the next tick. */
+    void onComparisonBegun() {
+        waitingLearners.clear();
+    }
+
+    boolean isPresentMember(int node) {
+        return replica.getMembers().contains(node) && !selectPresentNodes(List.of(node)).isEmpty();
     }
 
     /** Returns the learners of a pass that begins now. Without those of the last pass, two learners could take turns for ever. */
@@ -84,7 +110,7 @@ final class LearnerComparison {
 
     /** Runs only on the leader. */
     void onTick() {
-        if (replica.getMembers().size() == replica.getVoters().size()) {
+        if (replica.getMembers().size() == replica.getVoters().size() && !comparison.isRunning()) {
             unusableSinceMsByNode.clear();
             return;
         }

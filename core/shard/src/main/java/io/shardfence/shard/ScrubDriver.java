@@ -1,5 +1,7 @@
 package io.shardfence.shard;
 
+import io.shardfence.protocol.wire.ReplicaComparison;
+import java.util.stream.Stream;
 import io.shardfence.protocol.Disputes;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.env.Lane;
@@ -43,25 +45,25 @@ final class ScrubDriver {
     private final Proposals proposals;
     private final ScrubReader reader;
     private final LearnerComparison learners;
+ private final CopyComparison comparison;
     private final long scheduleStartMs;
     /** The differences that copies have found, and that are not in the log yet. */
     private final Set<Dispute> copyMismatches = new LinkedHashSet<>();
 
     private @Nullable Step step;
-    private boolean isPassRequested;
+    
     private long recheckTimeMs = Long.MIN_VALUE;
     private int recheckCount;
-    private long firstStepIndex;
+    
     private boolean proposing;
     private long nextActionMs = Long.MIN_VALUE;
     private int pageCount;
 
-    /** {@code dispute} is null in a step of a pass. {@code nodes} are the members that must answer. */
+    /** {@code dispute} is null in a step of a pass or a comparison. {@code nodes} are the members that must answer. */
     private record Step(
             long index,
             RowCursor from,
-            @Nullable Dispute dispute,
-            List<Integer> voters,
+            @Nullable Dispute dispute, boolean comparesRange, List<Integer> voters,
             List<Integer> nodes,
             Map<Integer, ScrubMessage> answers) {}
 
@@ -71,7 +73,8 @@ final class ScrubDriver {
         this.replica = replica;
         this.proposals = proposals;
         this.reader = reader;
-        learners = new LearnerComparison(state, replica, server::getNowMs);
+        comparison = new CopyComparison(state, replica, (long) server.rules().getScrubPageCount() * server.rules().getMaxPageBytes());
+        learners = new LearnerComparison(state, replica, comparison, server::getNowMs);
         scheduleStartMs = server.getNowMs() + server.rules().getScrubPeriodMs() / START_DELAYS_PER_PERIOD;
         pageCount = server.rules().getScrubPageCount();
     }
@@ -86,6 +89,10 @@ final class ScrubDriver {
             return;
         }
         nextActionMs = nowMs + POLL_INTERVAL_MS;
+        if (step == null ? findDueDispute(nowMs) == null && advanceComparison() : step.comparesRange()) {
+            superviseComparisonStep();
+            return;
+        }
         List<Integer> nodes = listParticipants(step == null ? findDueDispute(nowMs) : step.dispute());
         if (nodes.size() < 2) {
             abandonStep();
@@ -111,8 +118,12 @@ final class ScrubDriver {
             }
         } else {
             server.env().tracer().hitProbe(ShardProbe.SCRUB_STEP_ABANDONED);
-            // The pacer may be too slow for a step of this size.
-            pageCount = Math.max(1, pageCount / 2);
+            if (step.comparesRange()) {
+                comparison.onStepAbandoned();
+            } else {
+                // The pacer may be too slow for a step of this size.
+                pageCount = Math.max(1, pageCount / 2);
+            }
             abandonStep();
         }
     }
@@ -124,13 +135,11 @@ final class ScrubDriver {
         }
     }
 
-    /** A replica has whatever was wrong or missing on its source, and has no vote of its own until a pass has compared it. */
+    /** A replica has whatever was wrong or missing on its source, and has no vote of its own until it has been compared. */
     void onRebuiltReplica(int node, long appliedIndex) {
-        // A replica that has yet to apply the first step of the latest pass will take part in that one.
-        isPassRequested |= replica.isLeader()
-                && replica.getVoters().contains(node)
-                && appliedIndex >= firstStepIndex
-                && !isAtStartOfRequestedPass();
+        if (replica.isLeader()) {
+            comparison.onRequest(node, appliedIndex);
+        }
     }
 
     boolean allowsPromotion(int learner, List<Integer> leavingVoters) {
@@ -139,8 +148,8 @@ final class ScrubDriver {
 
     void resign() {
         learners.resign();
-        copyMismatches.clear();
-        isPassRequested = false;
+        comparison.resign();
+ copyMismatches.clear();
         abandonStep();
     }
 
@@ -157,22 +166,67 @@ final class ScrubDriver {
         nextActionMs = server.getNowMs() + RETRY_DELAY_MS;
     }
 
-    private boolean isAtStartOfRequestedPass() {
-        ScrubProgress progress = state.getScrub();
-        return progress.getRequested() && progress.getCursor().equals(RowCursor.getDefaultInstance());
+    /** Proposes the next entry of a comparison, and returns false if none is running or can begin. */
+    private boolean advanceComparison() {
+        if (!comparison.isRunning()) {
+            List<Integer> nodes = comparison.selectNodes(Stream.concat(
+                    learners.listWaitingNodes().stream(), comparison.listWaitingVoters().stream().filter(learners::isPresentMember)).toList());
+            if (nodes.isEmpty()) {
+                return false;
+            }
+            learners.onComparisonBegun();
+            proposeComparison(ReplicaComparison.newBuilder().addAllNodes(nodes).setCursor(RowCursor.getDefaultInstance()));
+        } else if (comparison.takeTimeout()) {
+            proposePassInsteadOfComparison();
+        } else if (!comparison.getNodes().stream().allMatch(learners::isPresentMember)) {
+            proposeProgress(state.getScrub().toBuilder().clearComparison(), List.of());
+        } else {
+            proposeStep(comparison.createStep(), null);
+        }
+        return true;
+    }
+
+    private void superviseComparisonStep() {
+        if (step == null) {
+            return;
+        } else if (!step.nodes().stream().allMatch(learners::isPresentMember)) {
+            abandonStep();
+            return;
+        }
+        ScrubVote vote = new ScrubVote(step.answers());
+        if (step.answers().size() < step.nodes().size()) {
+            requestDigests(step);
+        } else if (vote.isClean()) {
+            step = null;
+            server.env().tracer().hitProbe(ShardProbe.NEW_REPLICA_COMPARED);
+            comparison.onStepAgreed();
+            ScrubDigest digest = vote.getShortestDigest();
+            ReplicaComparison.Builder next = state.getScrub().getComparison().toBuilder();
+            proposeComparison(digest.hasNext() ? next.setCursor(digest.getNext()) : next.clearCursor());
+        } else {
+            step = null;
+            proposePassInsteadOfComparison();
+        }
+    }
+
+    private void proposeComparison(ReplicaComparison.Builder next) {
+        proposeProgress(state.getScrub().toBuilder().setComparison(next), List.of());
+    }
+
+    private void proposePassInsteadOfComparison() {
+        proposeProgress(createPass().setRequested(true).clearComparison(), List.of());
     }
 
     private boolean hasNewRequest() {
         ScrubProgress progress = state.getScrub();
-        return isPassRequested
-                || learners.needsPass()
+        return !comparison.listWaitingVoters().isEmpty() || learners.needsPass()
                 || (progress.getLacksVoter() && !progress.hasCursor())
                 || state.getFence().getScrubRequestCount() != progress.getRequestCount()
                 || progress.getConflictCount() + progress.getCompletedConflictCount() > 0;
     }
 
     private boolean isStepDue(long nowMs) {
-        return findDueDispute(nowMs) != null || isPassDue(nowMs);
+        return findDueDispute(nowMs) != null || comparison.isRunning() || isPassDue(nowMs);
     }
 
     private @Nullable Dispute findDueDispute(long nowMs) {
@@ -210,7 +264,6 @@ final class ScrubDriver {
         Dispute dispute = findDueDispute(nowMs);
         if (dispute == null && (hasNewRequest() || !state.getScrub().hasCursor())) {
             proposeProgress(createPass(), List.of());
-            isPassRequested = false;
             return;
         }
         ScrubStep.Builder entry = ScrubStep.newBuilder()
@@ -229,13 +282,12 @@ final class ScrubDriver {
                 entry.setEnd(dispute.getEnd());
             }
         }
-        proposeEntry(ShardEntry.newBuilder().setScrubStep(entry), () -> {
-            step = new Step(
-                    replica.getAppliedIndex(), entry.getFrom(), dispute, replica.getVoters(), nodes, new TreeMap<>());
-            if (dispute == null && entry.getFrom().equals(RowCursor.getDefaultInstance())) {
-                firstStepIndex = replica.getAppliedIndex();
-            }
-        });
+        proposeStep(entry, dispute);
+    }
+
+    private void proposeStep(ScrubStep.Builder entry, @Nullable Dispute dispute) {
+        proposeEntry(ShardEntry.newBuilder().setScrubStep(entry), () -> step = new Step(
+                replica.getAppliedIndex(), entry.getFrom(), dispute, entry.getComparesRange(), replica.getVoters(), List.copyOf(entry.getNodesList()), new TreeMap<>()));
     }
 
     private static boolean awaitsVerdict(Dispute dispute) {
@@ -252,7 +304,7 @@ final class ScrubDriver {
                 .setNextStepTimeUs(getWallTimeUs())
                 .setByteCount(0)
                 .clearLearners()
-                .addAllLearners(learners.listNextLearners())
+                .addAllLearners(hasNewRequest() ? learners.listNextLearners() : List.of())
                 .clearLacksVoter()
                 .clearConflictCount()
                 .clearCompletedConflictCount();
@@ -352,8 +404,7 @@ final class ScrubDriver {
         proposeEntry(
                 ShardEntry.newBuilder()
                         .setScrubResult(
-                                ScrubResult.newBuilder().setProgress(progress).addAllOutvotedNodes(outvotedNodes)),
-                () -> {});
+                                ScrubResult.newBuilder().setProgress(progress).addAllOutvotedNodes(outvotedNodes)), comparison::onResultApplied);
     }
 
     /** Each step gets the share of the period that it has of the shard's bytes. */
@@ -368,7 +419,8 @@ final class ScrubDriver {
             progress.clearCursor()
                     .setRequested(false)
                     .setCompletionTimeUs(progress.getLacksVoter() ? progress.getCompletionTimeUs() : getWallTimeUs())
-                    .setNextStepTimeUs(progress.getStartTimeUs() + periodUs);
+                    // The next pass forgets the learners of this one, so their promotion needs time.
+.setNextStepTimeUs(Math.max(progress.getStartTimeUs() + periodUs, progress.getLearnersCount() == 0 ? 0 : getWallTimeUs() + 1000 * RETRY_DELAY_MS));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.shardfence.shard;
 
+import io.shardfence.shard.state.RangeScan;
 import io.shardfence.protocol.env.Scheduler;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.ScrubDigest;
@@ -19,12 +20,13 @@ final class ScrubReader {
     /** An open storage snapshot keeps overwritten rows on the disk. */
     private static final long TIMEOUT_MS = 30_000;
 
-    private static final long PASS_REQUEST_INTERVAL_MS = 5_000;
+    private static final long PASS_REQUEST_INTERVAL_MS = 1_000;
 
     private final ServerContext server;
     private final ShardState state;
     private final ReplicaOrigin origin;
     private @Nullable ScrubScan scan;
+ private @Nullable RangeScan rangeScan;
     private Scheduler.@Nullable Cancellable grant;
     private @Nullable ScrubDigest digest;
     /** The unfinished file of a step that saves its rows. */
@@ -59,8 +61,15 @@ final class ScrubReader {
         savedRows = false;
         fileName = step.getSavesRows() ? "shard-" + state.getShard() + "-entry-" + index : null;
         deadlineMs = server.getNowMs() + TIMEOUT_MS;
-        scan = new ScrubScan(state, step);
-        readPage(scan);
+        if (!step.getComparesRange()) {
+            scan = new ScrubScan(state, step);
+            readPage(scan);
+        } else if (step.getNodesList().contains(server.env().nodeId())) {
+            rangeScan = new RangeScan(state, step, rangeDigest -> {
+                digest = rangeDigest;
+                cancelStep();
+            });
+        }
     }
 
     /** Returns the answer to a request for the step at {@code index}, or null if there is none yet. */
@@ -68,7 +77,7 @@ final class ScrubReader {
     ScrubMessage findAnswer(long index, long appliedIndex) {
         ScrubMessage.Builder answer =
                 ScrubMessage.newBuilder().setShard(state.getShard()).setIndex(index);
-        if (appliedIndex < index || (index == stepIndex && scan != null)) {
+        if (appliedIndex < index || (index == stepIndex && isReading())) {
             return null;
         }
         if (index != stepIndex || digest == null) {
@@ -84,9 +93,13 @@ final class ScrubReader {
         return origin.getNode();
     }
 
-    /** Returns true at intervals, for as long as this replica is a copy that no pass has begun to compare. */
+    int getCopiedFromNode() {
+        return origin.getCopiedFromNode();
+    }
+
+    /** Returns true at intervals, for as long as this replica is a copy that has not been compared. */
     boolean takePassRequest(long nowMs) {
-        boolean isDue = origin.awaitsPass() && nowMs >= passRequestTimeMs;
+        boolean isDue = origin.getCopiedFromNode() != 0 && nowMs >= passRequestTimeMs;
         if (isDue) {
             passRequestTimeMs = nowMs + PASS_REQUEST_INTERVAL_MS;
         }
@@ -94,7 +107,7 @@ final class ScrubReader {
     }
 
     void onTick(long nowMs) {
-        if (scan != null && nowMs >= deadlineMs) {
+        if (isReading() && nowMs >= deadlineMs) {
             cancelStep();
         }
     }
@@ -108,10 +121,18 @@ final class ScrubReader {
             scan.close();
             scan = null;
         }
+        if (rangeScan != null) {
+            rangeScan.close();
+            rangeScan = null;
+        }
         if (fileName != null) {
             server.savedRows().abortFile(fileName);
             fileName = null;
         }
+    }
+
+    private boolean isReading() {
+        return scan != null || rangeScan != null;
     }
 
     private void readPage(ScrubScan running) {

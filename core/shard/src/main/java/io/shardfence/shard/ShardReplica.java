@@ -369,6 +369,11 @@ final class ShardReplica implements StateMachine {
     }
 
     @Override
+    public int getCopiedFromNode() {
+        return scrubReader.getCopiedFromNode();
+    }
+
+    @Override
     public boolean isDamaged() {
         return damaged;
     }

@@ -29,7 +29,11 @@ public final class LocalTransfer {
     }
 
     public static Verdict copyExport(TableFiles files, TableFile table) {
-        ReadableTable source = files.findReadable(table.getId());
+        return copyExport(files, files, table);
+    }
+
+    public static Verdict copyExport(TableFiles sourceFiles, TableFiles files, TableFile table) {
+        ReadableTable source = sourceFiles.findReadable(table.getId());
         IncomingTable file = files.create(table, true);
         for (long offset = 0; offset < table.getByteCount(); offset += files.getMaxPieceBytes()) {
             int byteCount = (int) Math.min(files.getMaxPieceBytes(), table.getByteCount() - offset);

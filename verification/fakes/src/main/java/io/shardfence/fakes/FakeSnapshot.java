@@ -1,6 +1,8 @@
 package io.shardfence.fakes;
 
 import io.shardfence.protocol.env.BulkVisitor;
+import io.shardfence.protocol.env.StoreFiles;
+import java.util.random.RandomGenerator;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.RowCheck;
 import io.shardfence.protocol.env.StorePage;
@@ -26,6 +28,7 @@ final class FakeSnapshot implements StoreSnapshot {
     private final StateImage image;
     private final Runnable onClose;
     private boolean closed;
+ private @Nullable StoreFiles files;
 
     FakeSnapshot(FakeStateStore store, KeyRange range, StateImage image, Runnable onClose) {
         this.onClose = onClose;
@@ -159,6 +162,17 @@ final class FakeSnapshot implements StoreSnapshot {
                 ranges,
                 () -> onExport.accept(isValid ? createResult.apply(table[0], nextKey) : TableExport.FAILED),
                 damage -> {});
+    }
+
+    /** Makes this snapshot a checkpoint. */
+    FakeSnapshot addFiles(RandomGenerator random) {
+        files = new FakeStoreFiles(store, range, image, random, () -> closed);
+        return this;
+    }
+
+    @Override
+    public @Nullable StoreFiles getFiles() {
+        return files;
     }
 
     @Override

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** A {@link StateStore} on a {@link FakeDisk}. It throws where a caller breaks the interface's contract. */
 public final class FakeStateStore implements StateStore {
     private static final long CHECKPOINT_DELETION_DELAY_MS = 100;
+ private static final int STORE_FILE_REFUSAL_ODDS = 32;
 
     private final Map<ByteString, FakeDisk.Checkpoint> unflushedCheckpoints = new LinkedHashMap<>();
     private final FakeDisk disk;
@@ -43,6 +44,7 @@ public final class FakeStateStore implements StateStore {
     private long backgroundBytesPerSecond;
     private int openSnapshotCount;
     private int runningScanCount;
+ private boolean refusesStoreFiles;
 
     /** Recovers from {@code disk}, whose previous process must have crashed. */
     public FakeStateStore(FakeDisk disk, FakeProcess process) {
@@ -130,9 +132,29 @@ public final class FakeStateStore implements StateStore {
     /** It fails if a fault has damaged the file since it was verified. */
     @Override
     public void ingestTable(long tableId, @Nullable FailureRecord failureRecord, Consumer<Boolean> onEnd) {
-        recordWrite(Long.BYTES);
+        ingestRows(tableId, readTable(tableId), failureRecord, onEnd);
+    }
+
+    /** It also fails now and then, as it does during a compaction. */
+    @Override
+    public void ingestStoreFile(long tableId, Consumer<Boolean> onEnd) {
+        StateImage table = readTable(tableId);
+        boolean isRefused = table == null || refusesStoreFiles || image.hasRows(table.getRange()) || process.getRandom().nextInt(STORE_FILE_REFUSAL_ODDS) == 0;
+        ingestRows(tableId, isRefused ? null : table, null, onEnd);
+    }
+
+    /** As if the store could not remove the traces of deleted keys. */
+    public void setRefusesStoreFiles(boolean refusesStoreFiles) {
+        this.refusesStoreFiles = refusesStoreFiles;
+    }
+
+    private @Nullable StateImage readTable(long tableId) {
         ByteString bytes = tableFiles.readForIngestion(tableId);
-        StateImage table = bytes == null ? null : StateImage.decodeTable(bytes);
+        return bytes == null ? null : StateImage.decodeTable(bytes);
+    }
+
+    private void ingestRows(long tableId, @Nullable StateImage table, @Nullable FailureRecord failureRecord, Consumer<Boolean> onEnd) {
+        recordWrite(Long.BYTES);
         if (table != null) {
             addTableRows(tableId, table);
         } else if (failureRecord != null) {
@@ -220,8 +242,7 @@ public final class FakeStateStore implements StateStore {
         return new FakeSnapshot(this, checkpoint.range(), checkpoint.image(), () -> {
             unflushedCheckpoints.remove(label);
             process.schedule(
-                    CHECKPOINT_DELETION_DELAY_MS, () -> disk.getCheckpoints().remove(label));
-        });
+                    CHECKPOINT_DELETION_DELAY_MS, () -> disk.getCheckpoints().remove(label)); }).addFiles(process.getRandom());
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.shardfence.fakes;
 
+import java.nio.charset.StandardCharsets;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.RowDigest;
 import io.shardfence.protocol.env.KeyRange;
@@ -17,6 +18,9 @@ import org.pcollections.TreePMap;
  */
 record StateImage(TreePMap<byte[], byte[]> entries, long byteCount) implements StoreReader {
     static final StateImage EMPTY = new StateImage(TreePMap.<byte[], byte[]>empty(Arrays::compareUnsigned), 0);
+
+    /** The value of a key that a table deletes when it is ingested. */
+    static final byte[] TOMBSTONE = "\0the tombstone of a fake table\0".getBytes(StandardCharsets.US_ASCII);
 
     /** Parses the result of {@link #encodeTable}, or returns null if it is damaged. */
     static @Nullable StateImage decodeTable(ByteString table) {
@@ -80,7 +84,7 @@ record StateImage(TreePMap<byte[], byte[]> entries, long byteCount) implements S
     StateImage putAll(StateImage table) {
         StateImage image = this;
         for (Map.Entry<byte[], byte[]> entry : table.entries.entrySet()) {
-            image = image.put(entry.getKey(), entry.getValue());
+            image = Arrays.equals(entry.getValue(), TOMBSTONE) ? image.delete(entry.getKey()) : image.put(entry.getKey(), entry.getValue());
         }
         return image;
     }

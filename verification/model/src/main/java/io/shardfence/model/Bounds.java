@@ -82,6 +82,8 @@ enum Bounds {
     WATCHED_KEY(Specification.WATCH, "maxOtherWrites = 3; maxFailovers = 2"),
     DROPPED_ROW(Specification.CONFIRMATION, "maxDrops = 1"),
     FLIPPED_ROWS(Specification.CONFIRMATION, "maxFlips = 2; maxRebuilds = 2"),
+ REPLACED_REPLICAS(Specification.NEW_REPLICAS, "maxLosses = 2"),
+ INTERRUPTED_TRANSFERS(Specification.NEW_REPLICAS, "maxDrops = 0; maxInterruptions = 2"),
     TWO_COORDINATORS(Specification.GROWTH, "hasPeer = true"),
     FOUR_WITNESSES(Specification.GROWTH, "maxOldServerDisks = 1"),
     THREE_WITNESSES(Specification.GROWTH, "serverCount = 3; witnessCount = 2; maxOldServerDisks = 0"),

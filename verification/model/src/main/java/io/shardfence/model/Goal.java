@@ -37,6 +37,8 @@ enum Goal {
     SOLE_VOTER_RECOVERS(Bounds.FOUR_WITNESSES, "SoleVoterRecovers"),
     MOVE_FOLLOWS_REPAIR(Bounds.DROPPED_ROW, "MoveFollowsRepair"),
     CHECKSUMS_OUTVOTE_MAJORITY(Bounds.FLIPPED_ROWS, "ChecksumsOutvoteMajority"),
+    REPAIR_RESTORES_SPARE(Bounds.REPLACED_REPLICAS, "RepairRestoresSpare"),
+    INTERRUPTED_LEARNER_IS_PROMOTED(Bounds.INTERRUPTED_TRANSFERS, "InterruptedLearnerIsPromoted"),
     NEW_SHARD_FORMS(Bounds.SECOND_BOOTSTRAP, "NewShardForms"),
     RESTORED_MAJORITY_SERVES(Bounds.ALL_VOLUMES, "RestoredMajorityServes"),
     OLD_DISK_CATCHES_UP(Bounds.SERVER_VOLUMES, "OldDiskCatchesUp"),

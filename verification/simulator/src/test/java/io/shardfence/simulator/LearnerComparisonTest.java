@@ -1,5 +1,13 @@
 package io.shardfence.simulator;
 
+import io.shardfence.simulator.workload.OperatorClient;
+import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.StartScrubCommand;
+import io.shardfence.protocol.wire.ScrubProgress;
+import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.ShardsQuery;
+import java.util.Set;
+import java.util.TreeSet;
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -83,11 +91,13 @@ class LearnerComparisonTest extends WrongRowScenario {
     void equalReplicaMovesWhileAnotherVoterIsDownAndAWholePassFollows() {
         startWithMissingRow(1);
         simulation.runOperations(OperationType.SET, simulation.getAllKeys());
-        simulation.requireOutcome(
-                Commands.createMaintenance(
-                        "reboot", goodReplicas.get(0).getInfo().getName(), 3_600_000),
-                OUTCOME_STATUS_OK);
+        simulation.requireOutcome(Commands.createMaintenance("reboot", goodReplicas.get(0).getInfo().getName(), 3_600_000), OUTCOME_STATUS_OK);
         goodReplicas.get(0).getProcess().crash();
+        // A requested pass takes the place of the comparison of two replicas.
+        simulation.requireOutcome(
+                Command.newBuilder().setId("scrub").setStartScrub(StartScrubCommand.getDefaultInstance()).build(), OUTCOME_STATUS_OK);
+        simulation.waitUntil("the pass is requested", () -> getLeader().findShardState(0).getFence().getScrubRequestCount() > 0);
+
 
         removeServer(goodReplicas.get(1));
         waitUntilReplaced(goodReplicas.subList(1, 2));
@@ -97,6 +107,60 @@ class LearnerComparisonTest extends WrongRowScenario {
         simulation.waitWhile(() -> Optional.of(simulation.readStatus().getScrub())
                 .filter(scrub -> scrub.getPendingShardCount() > 0)
                 .map(String::valueOf));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void repairFromTheSourceLeavesNoSpareUntilTheRowIsRight(long seed) {
+        startWithMissingRow(seed);
+        goodReplicas.get(0).getProcess().crash();
+        removeServer(goodReplicas.get(0));
+        waitUntilReplaced(goodReplicas.subList(0, 1));
+
+        for (int count = 0; count < 100; count++) {
+            assertThat(readSpareCount()).isZero();
+            simulation.getScheduler().runFor(50);
+        }
+        waitUntilUndecided();
+
+        simulation.runOperations(OperationType.SET, simulation.getAllKeys());
+        waitForSpare();
+    }
+
+    @Test
+    void repairIsComparedWithOneReplicaThatIsNotItsSource() {
+        startWithMissingRow(1);
+        simulation.runOperations(OperationType.SET, simulation.getAllKeys());
+        Set<Integer> origins = new TreeSet<>();
+        cluster.getNetwork().addFilter((sender, receiver, lane, message) -> {
+            if (message.getScrub().hasDigest() && getLeader().findShardState(0).getScrub().getComparison().hasCursor()) {
+                origins.add(message.getScrub().getOriginNode());
+            }
+            return true;
+        });
+        goodReplicas.get(0).getProcess().crash();
+        removeServer(goodReplicas.get(0));
+        waitUntilReplaced(goodReplicas.subList(0, 1));
+
+        waitForSpare();
+
+        ScrubProgress progress = getLeader().findShardState(0).getScrub();
+        assertThat(progress.getComparison().hasCursor()).isFalse();
+        assertThat(progress.getComparison().getNodesList())
+                .hasSize(2)
+                .contains(goodReplicas.get(1).getId())
+                .doesNotContain(source.getId());
+        assertThat(origins).containsExactlyInAnyOrder(source.getId(), goodReplicas.get(1).getId());
+    }
+
+    private int readSpareCount() {
+        return simulation.requireReply(
+                callback -> simulation.getOperator().sendRequest(AdminRequest.newBuilder().setShards(ShardsQuery.getDefaultInstance()), OperatorClient.MAX_TIMEOUT_MS, callback))
+                .getShards().getShards(0).getSpareReplicaCount();
+    }
+
+    private void waitForSpare() {
+        simulation.waitWhile(() -> Optional.of("shard 0 has no spare replica").filter(problem -> readSpareCount() < 1));
     }
 
     private void startWithMissingRow(long seed) {

@@ -36,9 +36,13 @@ record GroupCondition(
                 : 0;
     }
 
-    /** A member that is being rebuilt may complete a quorum, but is no spare, because it cannot lead. */
+    /** A member that is being rebuilt may complete a quorum, but is no spare, because it cannot lead. Nor is an
+     * uncompared copy, because the loss of another replica could take the only right version of a row. */
     int getSpareCount() {
         int spareCount = getUsableCount() - Groups.getQuorumSize(listVoters().size());
+        if (spareCount > 0) {
+            spareCount = Math.max(0, spareCount - (int) members.stream().filter(GroupCondition::isUncomparedVoter).count());
+        }
         if (spareCount > 0
                 && hasCutLink()
                 && !listVoters().stream().allMatch(voter -> hasQuorumWithout(List.of(voter), listVoters()))) {
@@ -47,6 +51,10 @@ record GroupCondition(
         int rebuildingCount =
                 (int) members.stream().filter(GroupCondition::isRebuildingVoter).count();
         return spareCount < 0 && getUsableCount() > 0 ? Math.min(0, spareCount + rebuildingCount) : spareCount;
+    }
+
+    boolean hasUncomparedVoter() {
+        return listVoters().size() > 1 && members.stream().anyMatch(GroupCondition::isUncomparedVoter);
     }
 
     boolean hasUnusableMember() {
@@ -92,12 +100,13 @@ record GroupCondition(
         List<String> reasons = new ArrayList<>();
         if (!isAvailable()) {
             reasons.add(isServing() ? "too few replicas can acknowledge a write" : outage);
-        } else if (!hasUnusableMember() && !hasCutLink()) {
+        } else if (!hasUnusableMember() && !hasCutLink() && !hasUncomparedVoter()) {
             reasons.add(members.size() == 1 ? "it has only 1 replica" : "it has only " + members.size() + " replicas");
         }
         members.stream()
                 .filter(member -> !isUsable(member))
                 .forEach(member -> reasons.add(nodeNames.apply(member.getNode()) + " " + describeState(member)));
+        members.stream().filter(member -> hasUncomparedVoter() && isUncomparedVoter(member)).forEach(member -> reasons.add(nodeNames.apply(member.getNode()) + " has a new replica that has not been compared with a second one"));
         members.forEach(member -> listUnheardVoters(member)
                 .forEach(other ->
                         reasons.add(nodeNames.apply(member.getNode()) + " does not hear " + nodeNames.apply(other))));
@@ -159,6 +168,10 @@ record GroupCondition(
         return member.getVoter()
                 && member.getAcknowledgesWrites()
                 && member.getState() == ReplicaState.REPLICA_STATE_RECEIVING_SNAPSHOT;
+    }
+
+    private static boolean isUncomparedVoter(MemberHealth member) {
+        return member.getVoter() && isUsable(member) && member.getCopiedFromNode() != 0;
     }
 
     private static boolean isUsable(MemberHealth member) {

@@ -32,6 +32,12 @@ public interface StateStore extends KeyValueStore {
      */
     void archiveRange(KeyRange range, String name);
 
+    /**
+     * As {@link #ingestTable}, for the {@link StoreFiles.Export#base} of another store. It fails while this store has any trace of a key
+     * in the file's range, or is compacting there. The store removes the traces of deleted keys by itself, so a later call may succeed.
+     */
+    void ingestStoreFile(long tableId, Consumer<Boolean> onEnd);
+
     /** Returns the checkpoints of earlier processes by their labels. It is called once, and the caller closes them. */
     Map<ByteString, StoreSnapshot> recoverCheckpoints();
 

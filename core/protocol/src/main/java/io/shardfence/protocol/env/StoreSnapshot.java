@@ -93,6 +93,11 @@ public interface StoreSnapshot extends AutoCloseable {
             RowCheck check,
             Consumer<TableExport> onEnd);
 
+    /** Returns null unless this is a {@link StateStore#openCheckpoint checkpoint}. */
+    default @Nullable StoreFiles getFiles() {
+        return null;
+    }
+
     /** The callbacks of pending calls never run, and their files are deleted. */
     @Override
     void close();

@@ -1,10 +1,17 @@
 package io.shardfence.shard.state;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The chunks from {@code start} to {@code end} (exclusive), which went to {@code owner} at {@code mapVersion}. If the owner
  * is this shard their rows are stored under {@code storageId}; otherwise the extent is a routing hint.
  */
 public record Extent(int start, int end, int owner, long storageId, long mapVersion) {
+    /** Replicas that own the same chunks in the same extents get the same hash. */
+    static int hashBounds(List<Extent> extents) {
+        return extents.stream().flatMap(extent -> Stream.of(extent.start(), extent.end())).toList().hashCode();
+    }
+
     Extent withRange(int newStart, int newEnd) {
         return new Extent(newStart, newEnd, owner, storageId, mapVersion);
     }

@@ -6,8 +6,9 @@ import io.shardfence.protocol.wire.ShardEntry;
 import java.nio.ByteBuffer;
 
 /**
- * The node whose replica held these rows when the last clean pass of the scrub began. It is the one record that differs
+ * The node whose replica held these rows when the last clean pass of the scrub, or its last comparison as a new replica, began. It is the one record that differs
  * between replicas. A snapshot carries it, so replicas that were rebuilt from one another since then have the same origin.
+ * A replica stores the ids of other nodes negated, so that a node which gets its own rows back knows that they are a copy.
  */
 public final class ReplicaOrigin {
     private final ShardState state;
@@ -15,6 +16,8 @@ public final class ReplicaOrigin {
     private int node;
     /** The origin if the running pass ends clean. */
     private int nextNode;
+    /** The node that has held these rows since the first step of the running {@code ReplicaComparison}, and takes part in it, or 0. */
+    private int comparedNode;
 
     public ReplicaOrigin(ShardState state) {
         this.state = state;
@@ -23,22 +26,32 @@ public final class ReplicaOrigin {
             ByteBuffer buffer = ByteBuffer.wrap(stored);
             node = buffer.getInt();
             nextNode = buffer.getInt();
+ comparedNode = buffer.hasRemaining() ? buffer.getInt() : 0;
+            if (nextNode > 0 && nextNode != state.env.nodeId()) {
+                saveNodes(node, nextNode);
+            }
         }
     }
 
-    public int getNode() {
-        return node;
+    public int getNode() { return Math.abs(node);
     }
 
-    /** Returns whether these rows were copied from another replica, and no pass has begun since. */
-    public boolean awaitsPass() {
-        return nextNode != 0 && nextNode != state.env.nodeId();
+    /** Returns the origin if these rows were copied from another replica and have not equalled a second one since, or else 0. */
+    public int getCopiedFromNode() {
+        return node == state.env.nodeId() && nextNode == node ? 0 : getNode();
     }
 
     public void onEntryApplied(ShardEntry entry) {
         int ownNode = state.env.nodeId();
         if (node == 0) {
             saveNodes(ownNode, ownNode);
+        } else if (entry.getScrubStep().getComparesRange()) {
+            if (entry.getScrubStep().getFrom().equals(RowCursor.getDefaultInstance())) {
+                comparedNode = entry.getScrubStep().getNodesList().contains(ownNode) ? ownNode : 0;
+                saveNodes(node, nextNode);
+            }
+        } else if (entry.hasScrubResult() && comparedNode != 0 && !entry.getScrubResult().getProgress().getComparison().hasCursor()) {
+            endComparison(entry.getScrubResult().getProgress().hasComparison());
         } else if (entry.getScrubStep().getNodesCount() > 0
                 && !entry.getScrubStep().getNodesList().contains(ownNode)) {
             // A learner applies the steps of a pass that does not compare it.
@@ -52,6 +65,12 @@ public final class ReplicaOrigin {
         }
     }
 
+    private void endComparison(boolean isEqual) {
+        int provenNode = isEqual ? comparedNode : 0;
+        comparedNode = 0;
+        saveNodes(provenNode == 0 ? node : provenNode, provenNode == 0 ? nextNode : provenNode);
+    }
+
     private static boolean isCleanPass(ScrubProgress progress) {
         return !progress.hasCursor()
                 && !progress.getLacksVoter()
@@ -59,14 +78,19 @@ public final class ReplicaOrigin {
                 && progress.getCompletedConflictCount() == 0;
     }
 
+    private int negateIfForeign(int id) {
+        return id == state.env.nodeId() ? id : -Math.abs(id);
+    }
+
     private void saveNodes(int newNode, int newNextNode) {
-        node = newNode;
-        nextNode = newNextNode;
+        node = negateIfForeign(newNode);
+ nextNode = negateIfForeign(newNextNode);
+ comparedNode = negateIfForeign(comparedNode);
         state.store.put(
                 StoreKeys.ORIGIN,
-                ByteBuffer.allocate(2 * Integer.BYTES)
+                ByteBuffer.allocate(3 * Integer.BYTES)
                         .putInt(node)
-                        .putInt(nextNode)
+                        .putInt(nextNode).putInt(comparedNode)
                         .array());
     }
 }

@@ -22,7 +22,12 @@ final class RowDigester implements RowCheck {
 
     @Override
     public boolean checkRow(byte[] key, ByteBuffer value) {
-        long fingerprint = format.computeFingerprint(key, positionOffset, value);
+        return addRow(key, 0, value);
+    }
+
+    /** As {@link #checkRow}, for a key that begins at {@code keyOffset}. */
+    boolean addRow(byte[] key, int keyOffset, ByteBuffer value) {
+        long fingerprint = format.computeFingerprint(key, keyOffset + positionOffset, value);
         hash += hashFingerprint(fingerprint);
         damagedRowCount += fingerprint == RowFormat.DAMAGED ? 1 : 0;
         return fingerprint != RowFormat.DAMAGED;

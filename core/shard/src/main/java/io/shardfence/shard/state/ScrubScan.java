@@ -40,10 +40,7 @@ public final class ScrubScan implements AutoCloseable {
         if (reachesEnd(digest.hasNext() ? digest.getNext() : null)) {
             digest.setNext(step.getEnd());
         }
-        extentsHash = extents.stream()
-                .flatMap(extent -> List.of(extent.start(), extent.end()).stream())
-                .toList()
-                .hashCode();
+        extentsHash = Extent.hashBounds(extents);
         format = state.getRowFormat();
         digester = new RowDigester(format, StoreKeys.ID_PREFIX_BYTES);
         space = state.getSpace();

@@ -29,7 +29,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * RocksDB checkpoints that keep hard links only to the table files of one range. The process that creates one never reads it,
+ * RocksDB checkpoints that keep hard links only to the table files of one range. The process that creates one reads only its {@link CheckpointFiles},
  * and deletes it if the files that compaction has replaced take too much space. No error here stops the store. See
  * journal/decisions/resumed-rebuilds.md.
  */
@@ -90,6 +90,13 @@ final class Checkpoints {
                     .checkpointer
                     .submit(() -> runOrLog("complete", directory, () -> unlinkUnneededTables(directory, range)));
         });
+    }
+
+    /** Must follow the submission of {@link #createCheckpoint}, whose end it awaits. */
+    CheckpointFiles openFiles(Path directory, KeyRange range) {
+        CheckpointFiles files = new CheckpointFiles(context, directory, range);
+        context.threads().writer.submit(() -> context.threads().checkpointer.submit(files::loadLayout));
+        return files;
     }
 
     /** Any thread may call it. It passes through the writer thread, so that it follows the creation. */
@@ -160,7 +167,7 @@ final class Checkpoints {
         CheckpointRowSource source =
                 new CheckpointRowSource(directory, context.database().checkpointOptions, context.threads());
         recoveredSources.add(source);
-        snapshots.put(label, new RocksSnapshot(context, range, source, () -> scheduleDeletion(directory)));
+        snapshots.put(label, new RocksSnapshot(context, range, source, () -> scheduleDeletion(directory)).addFiles(openFiles(directory, range)));
         context.threads().checkpointer.submit(() -> directories.add(directory));
     }
 

@@ -19,6 +19,7 @@ final class Ingestion implements Write {
     private final Function<Path, Optional<KeyRange>> rangeReader;
     private final CompletableFuture<Optional<KeyRange>> range = new CompletableFuture<>();
     private final CompletableFuture<Boolean> outcome = new CompletableFuture<>();
+ private boolean storeFile;
 
     Ingestion(
             long index,
@@ -34,6 +35,15 @@ final class Ingestion implements Write {
     @Override
     public long index() {
         return index;
+    }
+
+    /** The file is another store's own. The logic thread calls it before the writer gets the ingestion. */
+    void markStoreFile() {
+        storeFile = true;
+    }
+
+    boolean isStoreFile() {
+        return storeFile;
     }
 
     Path getPath() {

@@ -1,5 +1,8 @@
 package io.shardfence.storage.rocks;
 
+import com.sun.jna.Function;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import io.shardfence.storage.StorageException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -19,13 +22,13 @@ import org.rocksdb.util.Environment;
  * the file there after a kill, and keeps processes from sharing the pages.
  */
 final class NativeLibrary {
-    private static boolean loaded;
+    private static @Nullable Path loadedLibrary;
 
     private NativeLibrary() {}
 
     /** {@code fallbackDirectory} holds the cache if the user's cache directory is unusable. */
     static synchronized void load(Path fallbackDirectory) {
-        if (loaded) {
+        if (loadedLibrary != null) {
             return;
         }
         try {
@@ -37,7 +40,11 @@ final class NativeLibrary {
         } catch (IOException | UnsatisfiedLinkError e) {
             throw new StorageException("cannot load the RocksDB library from " + fallbackDirectory, e);
         }
-        loaded = true;
+    }
+
+    /** Returns a function that the loaded library exports. */
+    static synchronized Function findFunction(String name) {
+        return Function.getFunction(Objects.requireNonNull(loadedLibrary).toString(), name);
     }
 
     private static Path getUserCacheDirectory() throws IOException {
@@ -66,6 +73,7 @@ final class NativeLibrary {
             extractLibrary(resource, directory, library);
         }
         RocksDB.loadLibrary(List.of(directory.toString()));
+ loadedLibrary = library;
     }
 
     /** The lock makes one of many starting nodes extract, and lets the next reuse a killed one's temporary file. */

@@ -1,6 +1,8 @@
 package io.shardfence.storage.rocks;
 
 import io.shardfence.protocol.env.BulkVisitor;
+import org.rocksdb.AbstractTableFilter;
+import io.shardfence.protocol.env.StoreFiles;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.RowCheck;
 import io.shardfence.protocol.env.StorePage;
@@ -33,6 +35,8 @@ final class RocksSnapshot implements StoreSnapshot {
     private final AtomicInteger referenceCount = new AtomicInteger(1);
 
     private volatile boolean closed;
+
+ private @Nullable CheckpointFiles files;
 
     RocksSnapshot(Context context, KeyRange range, RowSource source, Runnable onClose) {
         this.source = source;
@@ -149,11 +153,23 @@ final class RocksSnapshot implements StoreSnapshot {
         submitExport(() -> new Export(scanTable(request, (key, value) -> key.length + value.remaining()), null), onEnd);
     }
 
+    /** Makes this snapshot a checkpoint. */
+    RocksSnapshot addFiles(CheckpointFiles checkpointFiles) {
+        files = checkpointFiles;
+        return this;
+    }
+
+    @Override
+    public @Nullable StoreFiles getFiles() {
+        return files;
+    }
+
     @Override
     public void close() {
         if (!closed) {
             closed = true;
-            releaseReference();
+ if (files != null) { files.close(); }
+ releaseReference();
         }
     }
 

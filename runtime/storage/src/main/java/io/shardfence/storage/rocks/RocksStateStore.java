@@ -1,5 +1,8 @@
 package io.shardfence.storage.rocks;
 
+import java.util.function.UnaryOperator;
+import io.shardfence.protocol.env.VersionMarks;
+import java.util.concurrent.atomic.AtomicBoolean;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.env.DamagedKeysException;
 import io.shardfence.protocol.env.DiskUsage;
@@ -48,6 +51,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     private final Checkpoints checkpoints;
     private final ManualCompactions compactions;
     private final Overlay overlay = new Overlay();
+ private final AtomicBoolean removingTombstones = new AtomicBoolean();
 
     /** Callbacks and background failures go to {@code logicExecutor}. */
     public RocksStateStore(Path directory, StateStoreOptions options, Executor logicExecutor) {
@@ -210,6 +214,30 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     }
 
     @Override
+    public void ingestStoreFile(long tableId, Consumer<Boolean> onEnd) {
+        Ingestion ingestion = overlay.addIngestion(tableFiles.getPath(tableId), null, database::readTableRange);
+        ingestion.markStoreFile();
+        submitAfterWrites(() -> {
+            if (!ingestion.hasSucceeded()) {
+                ingestion.loadRange().ifPresent(this::removeTombstones);
+            }
+            threads.runOnLogicThread(() -> onEnd.accept(ingestion.hasSucceeded()));
+        });
+    }
+
+    /** Runs on the writer thread. The {@link Reclaimer} compacts the deleted ranges, and a compaction of level 0 ends by itself. */
+    private void removeTombstones(KeyRange range) {
+        if (deletedRanges.getPublishedRanges().listOverlapping(range).isEmpty()
+                && !database.level0Compactions.isRunning()
+                && removingTombstones.compareAndSet(false, true)) {
+            threads.reclaimer.submit(() -> {
+                compactions.compactRange(range);
+                removingTombstones.set(false);
+            });
+        }
+    }
+
+    @Override
     public StoreSnapshot openSnapshot(KeyRange range) {
         return openLiveSnapshot(range, () -> {});
     }
@@ -225,7 +253,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
             flusher.flushAndWait();
             checkpoints.createCheckpoint(directory, range, label);
         });
-        return openLiveSnapshot(range, () -> checkpoints.scheduleDeletion(directory));
+        return openLiveSnapshot(range, () -> checkpoints.scheduleDeletion(directory)).addFiles(checkpoints.openFiles(directory, range));
     }
 
     @Override
@@ -241,7 +269,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
         return checkpoints.recoverCheckpoints();
     }
 
-    private StoreSnapshot openLiveSnapshot(KeyRange range, Runnable onClose) {
+    private RocksSnapshot openLiveSnapshot(KeyRange range, Runnable onClose) {
         LiveRowSource source = new LiveRowSource(snapshotContext);
         submitAfterWrites(() -> source.openView(range));
         return new RocksSnapshot(snapshotContext, range, source, onClose);

@@ -237,17 +237,8 @@ final class StateDatabase {
 
     /** Returns the range from the first key to the last key of an external table file, or nothing if it is unreadable. */
     Optional<KeyRange> readTableRange(Path path) {
-        try (SstFileReader reader = new SstFileReader(instance.getOptions());
-                ReadOptions options = new ReadOptions().setFillCache(false)) {
-            reader.open(path.toString());
-            try (SstFileReaderIterator iterator = reader.newIterator(options)) {
-                iterator.seekToFirst();
-                iterator.status();
-                byte[] firstKey = iterator.key();
-                iterator.seekToLast();
-                iterator.status();
-                return Optional.of(KeyRange.createClosed(firstKey, iterator.key()));
-            }
+        try (TableEntries entries = new TableEntries(path, instance.getOptions())) {
+            return Optional.ofNullable(entries.readRange());
         } catch (RocksDBException e) {
             LoggerFactory.getLogger(RocksStateStore.class)
                     .warn("cannot read the received file {}: {}", path, e.getMessage());

@@ -33,7 +33,7 @@ final class StoreThreads {
     final Pool readers = new Pool("read", READER_THREAD_COUNT);
     final Pool pageReaders = new Pool("page", PAGE_THREAD_COUNT);
     final PageReads pageReads = new PageReads(this);
-    final Pool bulkReaders = new Pool("bulk", PAGE_THREAD_COUNT, Thread.MIN_PRIORITY);
+    final Pool bulkReaders = new Pool("bulk", EXPORT_THREAD_COUNT, Thread.MIN_PRIORITY);
     final Pool exporters = new Pool("export", EXPORT_THREAD_COUNT, Thread.MIN_PRIORITY);
     final Pool reclaimer = new Pool("reclaim", 1);
     final Pool compactor = new Pool("compact", 1);

@@ -35,6 +35,7 @@ final class StoreWriter {
     private final BackgroundMonitor monitor;
     private final BackgroundErrors errors;
     private final IngestExternalFileOptions ingestionOptions;
+ private final IngestExternalFileOptions storeFileOptions;
     /** The writes of the open batch that the database does not have. */
     private List<Write> stagedWrites = new ArrayList<>();
 
@@ -60,8 +61,13 @@ final class StoreWriter {
         this.deletedRanges = deletedRanges;
         this.views = views;
         this.monitor = monitor;
-        ingestionOptions = database.instance
-                .registerResource(new IngestExternalFileOptions())
+        ingestionOptions = createIngestionOptions();
+        // The file keeps its sequence numbers, so older snapshots may see its rows. None is open in its range.
+        storeFileOptions = RocksExtensions.allowStoreFiles(createIngestionOptions()).setSnapshotConsistency(false);
+    }
+
+    private IngestExternalFileOptions createIngestionOptions() {
+        return database.instance.registerResource(new IngestExternalFileOptions())
                 .setMoveFiles(true)
                 .setWriteGlobalSeqno(false)
                 // RocksDB would wait for ever for a flush that failed.
@@ -87,7 +93,7 @@ final class StoreWriter {
                 // After a crash, the log's replay would otherwise set marks that cover the file.
                 retryWhileDiskIsFull(database.marks::saveChanges);
                 Optional<KeyRange> range = ingestion.loadRange();
-                ingestion.complete(range.isPresent() && ingestTable(ingestion.getPath(), range.orElseThrow()));
+                ingestion.complete(range.isPresent() && ingestTable(ingestion, range.orElseThrow()));
                 if (!ingestion.hasSucceeded()) {
                     ingestion.findFailureWrite().ifPresent(stagedWrites::add);
                 }
@@ -249,10 +255,15 @@ final class StoreWriter {
     }
 
     /** An ingestion cannot be part of a batch, so it precedes its batch, together with the earlier writes of its range. */
-    private boolean ingestTable(Path table, KeyRange range) throws RocksDBException, IOException {
+    private boolean ingestTable(Ingestion ingestion, KeyRange range) throws RocksDBException, IOException {
+ Path table = ingestion.getPath();
         List<Write> earlierWrites = extractStagedWrites(range);
         if (!earlierWrites.isEmpty()) {
             writeBatch(earlierWrites);
+        }
+        if (ingestion.isStoreFile() && !deletedRanges.getPublishedRanges().listOverlapping(range).isEmpty()) {
+            // Retiring the range here would leave a tombstone in the file's way.
+            return false;
         }
         // A file that overlaps others goes to level 0.
         awaitCompaction();
@@ -263,10 +274,15 @@ final class StoreWriter {
         monitor.recordIngestion(table.toFile().length());
         try {
             retryWhileDiskIsFull(() -> database.ingestionLink.createLink(table));
-            retryWhileDiskIsFull(this::ingestAfterNeededFlush);
+            retryWhileDiskIsFull(() -> ingestAfterNeededFlush(ingestion.isStoreFile()));
             ManifestMarker.writeMarker(database.directory);
             return true;
         } catch (RocksDBException | IOException e) {
+            if (ingestion.isStoreFile() && e instanceof RocksDBException error && StateDatabase.hasCode(error, Status.Code.InvalidArgument)) {
+                // RocksDB has refused the file before it wrote the manifest.
+                database.ingestionLink.deleteLink();
+                return false;
+            }
             // If the cause lies in the database and not in the file, its next write or flush fails too.
             LoggerFactory.getLogger(RocksStateStore.class)
                     .warn("cannot ingest the received file {}: {}", table, e.toString());
@@ -284,16 +300,15 @@ final class StoreWriter {
         database.ingestionLink.deleteLink();
     }
 
-    private void ingestAfterNeededFlush() throws RocksDBException {
+    private void ingestAfterNeededFlush(boolean isStoreFile) throws RocksDBException {
         try {
-            ingestLink();
+            ingestLink(isStoreFile ? storeFileOptions : ingestionOptions);
         } catch (RocksDBException e) {
-            if (!StateDatabase.hasCode(e, Status.Code.InvalidArgument)) {
+            if (isStoreFile || !StateDatabase.hasCode(e, Status.Code.InvalidArgument)) {
                 throw e;
             }
             // The memtable overlaps the file.
-            flusher.flushAndWait();
-            ingestLink();
+            flusher.flushAndWait(); ingestLink(ingestionOptions);
         }
     }
 
@@ -325,8 +340,8 @@ final class StoreWriter {
     }
 
     /** RocksDB removes the name that it is given, and the file's owner still needs its own. */
-    private void ingestLink() throws RocksDBException {
-        database.rocks.ingestExternalFile(List.of(database.ingestionLink.path().toString()), ingestionOptions);
+    private void ingestLink(IngestExternalFileOptions options) throws RocksDBException {
+        database.rocks.ingestExternalFile(List.of(database.ingestionLink.path().toString()), options);
     }
 
     /** Removes the parts of the staged writes that lie within {@code range}, and returns them. */

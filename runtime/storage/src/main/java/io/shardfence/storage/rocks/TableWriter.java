@@ -45,6 +45,7 @@ final class TableWriter implements TableScan.Sink, ExportedFile, AutoCloseable {
     private final BitSet blockEnds = new BitSet();
 
     private int rowCount;
+ private boolean opened;
     private long fileByteCount;
 
     TableWriter(Options options) throws IOException {
@@ -74,12 +75,20 @@ final class TableWriter implements TableScan.Sink, ExportedFile, AutoCloseable {
         return recordRow();
     }
 
+    /** The file's verification sees only the rows. */
+    void addDeletion(byte[] key) throws RocksDBException {
+        openWriter();
+        writer.delete(key);
+    }
+
+    static long createTableId() {
+        return ID_GENERATOR.nextLong();
+    }
+
     TableExport finish(long rowByteCount, byte @Nullable [] nextKey) throws RocksDBException {
-        if (rowCount == 0) {
-            return TableExport.NO_ROWS;
+        if (!opened) { return TableExport.NO_ROWS;
         }
-        writer.finish();
-        blockEnds.set(rowCount - 1);
+        writer.finish(); blockEnds.set(Math.max(0, rowCount - 1));
         TableFile table = verifyRows(readRows);
         if (table == null) {
             LoggerFactory.getLogger(RocksStateStore.class)
@@ -152,9 +161,8 @@ final class TableWriter implements TableScan.Sink, ExportedFile, AutoCloseable {
 
     /** Does nothing after the first row. */
     private void openWriter() {
-        if (rowCount > 0) {
-            return;
-        }
+        if (opened) { return; }
+ opened = true;
         try {
             writer.open(file.getPath().toString());
         } catch (RocksDBException e) {

@@ -1,5 +1,9 @@
 package io.shardfence.storage.table;
 
+import io.shardfence.protocol.TableChecksum;
+import java.nio.ByteBuffer;
+import java.nio.file.StandardOpenOption;
+import com.sun.nio.file.ExtendedOpenOption;
 import io.shardfence.config.DurableFiles;
 import io.shardfence.protocol.env.DiskPacer;
 import io.shardfence.protocol.env.IncomingTable;
@@ -69,6 +73,22 @@ public final class DiskTableFiles extends TableFiles implements AutoCloseable {
         return Math.max(
                 super.getMaxExportCount(),
                 Math.min(MAX_EXPORT_COUNT, Runtime.getRuntime().availableProcessors()));
+    }
+
+    /** Copies one of the state store's files for an export, and blocks while the disk cannot spare the reads. */
+    public TableChecksum copyFile(Path path, FileChannel output) throws IOException {
+        TableChecksum checksum = new TableChecksum();
+        try (FileChannel input = FileChannel.open(path, StandardOpenOption.READ, ExtendedOpenOption.DIRECT)) {
+            long byteCount = input.size();
+            for (long offset = 0; offset < byteCount; offset += BulkIo.BLOCK_BYTES) {
+                ByteBuffer block = io.readBytes(input, offset, (int) Math.min(BulkIo.BLOCK_BYTES, byteCount - offset));
+                checksum.update(block.duplicate());
+                while (block.hasRemaining()) {
+                    output.write(block);
+                }
+            }
+        }
+        return checksum;
     }
 
     /** Records a read for an export, and blocks until the disk can spare the next. */
