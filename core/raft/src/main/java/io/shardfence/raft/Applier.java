@@ -84,6 +84,10 @@ final class Applier {
         return machine == null ? RowCheck.NONE : machine.createRowCheck(StorageFormat.getGroupPrefix(group.id).length);
     }
 
+    List<byte[]> listSplitKeys() {
+        return machine == null ? List.of() : machine.listSplitKeys();
+    }
+
     void reportDamagedRow() {
         if (machine != null) {
             machine.onDamagedRow();
@@ -183,7 +187,8 @@ final class Applier {
         reportLeadership();
         int count = 0;
         long byteCount = 0;
-        while (appliedIndex < group.state.commitIndex && machine != null && !paused && !rebuildRequested) {
+ int copiedFromNode = getCopiedFromNode();
+ while (appliedIndex < group.state.commitIndex && machine != null && !paused && !rebuildRequested) {
             if (count == maxCount || (count > 0 && host.scheduler.getNowMs() >= deadlineMs)) {
                 if (count < maxCount) {
                     host.hitProbe(RaftProbe.APPLY_TIME_LIMIT_REACHED);
@@ -201,6 +206,9 @@ final class Applier {
         if (count > 0) {
             host.flusher.recordApplied(group, byteCount);
             reader.releaseThrough(appliedIndex);
+        }
+        if (copiedFromNode != getCopiedFromNode() && group.getLeaderRole() == null) {
+            group.follower.requestReply();
         }
         if (group.getLeaderRole() == null) {
             // A backlog is read from the disk, so that it cannot take the cache from other groups.

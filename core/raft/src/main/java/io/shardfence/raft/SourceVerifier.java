@@ -1,5 +1,8 @@
 package io.shardfence.raft;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import io.shardfence.protocol.env.BulkVisitor;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.RowCheck;
 import io.shardfence.protocol.env.Scheduler;
@@ -16,15 +19,19 @@ import java.util.stream.Stream;
  * unusable too, so both keep their rows. See journal/decisions/damaged-replicas.md.
  */
 final class SourceVerifier {
-    private static final int PAGE_BYTES = 4 << 20;
-    private static final int PAGE_ROW_COUNT = 1 << 14;
+    private static final int PAGE_BYTES = 64 << 20;
+ private static final int MAX_SCAN_COUNT = 4;
     /** After this long without a request, the progress and the result are dropped. */
     private static final long IDLE_TIMEOUT_MS = 10_000;
 
     private final HostContext host;
     private final RaftGroup group;
+ private final ArrayDeque<KeyRange> unreadRanges = new ArrayDeque<>();
+ /** Those of the running scans. */
+ private final List<StoreSnapshot> snapshots = new ArrayList<>();
+
     private Phase phase = Phase.IDLE;
-    private Scheduler.Cancellable pendingStep = () -> {};
+    
     private long lastRequestMs;
 
     private enum Phase {
@@ -43,7 +50,8 @@ final class SourceVerifier {
         lastRequestMs = host.getNowMs();
         if (phase == Phase.IDLE) {
             phase = Phase.READING;
-            readPage(StorageFormat.getGroupPrefix(group.id));
+            splitState();
+ startScans();
         }
         return phase == Phase.VERIFIED;
     }
@@ -58,41 +66,67 @@ final class SourceVerifier {
 
     void reset() {
         phase = Phase.IDLE;
-        pendingStep.cancel();
+        unreadRanges.clear();
+        snapshots.forEach(StoreSnapshot::close);
+        snapshots.clear();
     }
 
-    /** Each page has its own storage snapshot, so none keeps overwritten rows on the disk for long. */
-    private void readPage(byte[] startKey) {
-        pendingStep = host.pacer.acquire(Direction.LOCAL, 0, () -> {
-            KeyRange range = new KeyRange(startKey, StorageFormat.getGroupEnd(group.id));
-            StoreSnapshot snapshot = host.stateStore.openSnapshot(range);
-            pendingStep = snapshot::close;
-            snapshot.readPage(List.of(range), PAGE_ROW_COUNT, PAGE_BYTES, this::onPage, intactRows -> reset());
+    private void splitState() {
+        byte[] prefix = StorageFormat.getGroupPrefix(group.id);
+        byte[] startKey = prefix;
+        for (byte[] machineKey : group.applier.listSplitKeys()) {
+            byte[] key = StoreSnapshot.replacePrefix(machineKey, 0, prefix);
+            unreadRanges.add(new KeyRange(startKey, key));
+            startKey = key;
+        }
+        unreadRanges.add(new KeyRange(startKey, StorageFormat.getGroupEnd(group.id)));
+    }
+
+    private void startScans() {
+        while (snapshots.size() < MAX_SCAN_COUNT && !unreadRanges.isEmpty()) {
+            scanPage(unreadRanges.remove());
+        }
+        if (snapshots.isEmpty()) {
+            phase = Phase.VERIFIED;
+        }
+    }
+
+    /** Each page has its own storage snapshot, so none keeps overwritten rows on the disk for long. The store reports a damaged block itself. */
+    private void scanPage(KeyRange range) {
+        StoreSnapshot snapshot = host.stateStore.openSnapshot(range);
+        snapshots.add(snapshot);
+        PageCheck check = new PageCheck(group.applier.createRowCheck());
+        snapshot.scanRows(List.of(range), 0, check, nextKey -> {
+            snapshots.remove(snapshot);
+            snapshot.close();
+            if (!check.isIntact) {
+                reset();
+                group.applier.reportDamagedRow();
+                return;
+            } else if (nextKey != null) {
+                unreadRanges.addFirst(new KeyRange(nextKey, range.end()));
+            }
+            startScans();
         });
     }
 
-    private boolean isIntact(StorePage page) {
-        RowCheck check = group.applier.createRowCheck();
-        return IntStream.range(0, page.keys().size())
-                .allMatch(index -> check.checkRow(
-                        page.keys().get(index), ByteBuffer.wrap(page.values().get(index))));
-    }
+    private static final class PageCheck implements BulkVisitor {
+        final RowCheck rowCheck;
+        long byteCount;
+        boolean isIntact = true;
 
-    private void onPage(StorePage page) {
-        pendingStep.cancel();
-        host.pacer.charge(
-                Direction.LOCAL,
-                Stream.concat(page.keys().stream(), page.values().stream())
-                        .mapToLong(bytes -> bytes.length)
-                        .sum());
-        byte[] nextKey = page.nextKey();
-        if (!isIntact(page)) {
-            reset();
-            group.applier.reportDamagedRow();
-        } else if (nextKey == null) {
-            phase = Phase.VERIFIED;
-        } else {
-            readPage(nextKey);
+        PageCheck(RowCheck rowCheck) {
+            this.rowCheck = rowCheck;
+        }
+
+        @Override
+        public boolean visitRow(byte[] key, int keyOffset, ByteBuffer value) {
+            if (byteCount >= PAGE_BYTES) {
+                return false;
+            }
+            byteCount += key.length + value.limit();
+            isIntact = rowCheck.checkRow(key, value);
+            return isIntact;
         }
     }
 }

@@ -63,6 +63,11 @@ public interface StateMachine {
         return RowCheck.NONE;
     }
 
+    /** Returns ascending keys that divide the stored rows into parts, which are then checked on several threads. */
+    default List<byte[]> listSplitKeys() {
+        return List.of();
+    }
+
     /** A check from {@link #createRowCheck} has rejected a row, which was not sent. */
     default void onDamagedRow() {}
 

@@ -1,5 +1,6 @@
 package io.shardfence.shard;
 
+import io.shardfence.shard.state.RangeScan;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Recoveries;
 import io.shardfence.protocol.Topologies;
@@ -356,6 +357,11 @@ final class ShardReplica implements StateMachine {
     @Override
     public RowCheck createRowCheck(int keyOffset) {
         return state.getRowFormat().createStoreCheck(keyOffset);
+    }
+
+    @Override
+    public List<byte[]> listSplitKeys() {
+        return RangeScan.listSplitKeys(state);
     }
 
     @Override

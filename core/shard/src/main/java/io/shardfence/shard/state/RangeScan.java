@@ -1,5 +1,7 @@
 package io.shardfence.shard.state;
 
+import java.util.Arrays;
+import java.util.stream.IntStream;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.StoreSnapshot;
@@ -17,6 +19,7 @@ import java.util.function.Consumer;
  */
 public final class RangeScan implements AutoCloseable {
     private static final int SLICE_COUNT = 8;
+ private static final int MAX_CUT_EXTENT_COUNT = 4 * SLICE_COUNT;
 
     private final StoreSnapshot snapshot;
     private final ScrubDigest.Builder digest = ScrubDigest.newBuilder();
@@ -46,6 +49,17 @@ snapshot.scanRows(selectSlice(extents, space, slice), 0, digester::addRow, nextK
         }
     }
 
+    /** Returns the first keys of the slices of all owned rows, in the store's order. */
+    public static List<byte[]> listSplitKeys(ShardState state) {
+        List<Extent> extents = state.ownership.getOwnedExtents(0, Integer.MAX_VALUE);
+        return IntStream.range(0, SLICE_COUNT)
+                .boxed()
+                .flatMap(slice -> selectSlice(extents, state.getSpace(), slice).stream().limit(MAX_CUT_EXTENT_COUNT))
+                .map(KeyRange::start)
+                .sorted(Arrays::compareUnsigned)
+                .toList();
+    }
+
     @Override
     public void close() {
         snapshot.close();
@@ -53,7 +67,7 @@ snapshot.scanRows(selectSlice(extents, space, slice), 0, digester::addRow, nextK
 
     /** Each range costs a seek and its readahead, so extents are cut only if they are too few to be shared evenly. */
     private static List<KeyRange> selectSlice(List<Extent> extents, ChunkSpace space, int slice) {
-        if (extents.size() >= 4 * SLICE_COUNT) {
+        if (extents.size() > MAX_CUT_EXTENT_COUNT) {
             return extents.subList(extents.size() * slice / SLICE_COUNT, extents.size() * (slice + 1) / SLICE_COUNT)
                     .stream()
                     .map(extent -> StoreKeys.encodeRows(extent, space))
