@@ -5,6 +5,8 @@
 A new replica copies one source, including a row that the source lacks. The pass that followed a rebuild came too late: the voter that was replaced had been deleted by then, and a second move
 deleted the other one. `LearnerComparisonTest` removes the two servers that have the row, and without the rule no replica keeps it.
 
+[A comparison of two replicas](copy-comparison.md) now comes first, and this pass follows only a difference.
+
 ## Options
 
 Compared by reasoning; only the last was built.
@@ -33,7 +35,7 @@ A replica move reads its shard on four replicas before it ends, instead of on th
 
 ## Not covered
 
-The protocol has no model: with the rule, the replacement in `confirmation.pml` would copy a row between equal replicas. The simulator's campaigns run it in every replica move.
+`new_replicas.pml` has the rule, but not this pass. The simulator's campaigns run it in every replica move.
 A leaving voter that is down at the moment of the promotion is deleted uncompared when it returns. The row is then lost only if the third replica is lost too, before the pass that follows.
 
 ## Two learners

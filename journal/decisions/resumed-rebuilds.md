@@ -23,4 +23,4 @@ Since a running source does not need it, it is deleted as soon as it takes a thi
 
 A file of the last level holds a range's current rows only if no level above it has a key in that range. Keys are hashed, and the upper levels hold a tenth of the rows, so on a
 written store no file qualifies. Sending all levels would need their sequence numbers, which an ingestion replaces, and would send old versions to a disk that has no room for them.
-The [end-to-end digest](end-to-end-integrity.md) also has to read the rows. This was reasoned, and not built.
+The [end-to-end digest](end-to-end-integrity.md) also has to read the rows. This was reasoned, and not built. [They now are](store-files.md), with the upper entries in a file of their own.

@@ -187,8 +187,8 @@ final class Applier {
         reportLeadership();
         int count = 0;
         long byteCount = 0;
- int copiedFromNode = getCopiedFromNode();
- while (appliedIndex < group.state.commitIndex && machine != null && !paused && !rebuildRequested) {
+        int copiedFromNode = getCopiedFromNode();
+        while (appliedIndex < group.state.commitIndex && machine != null && !paused && !rebuildRequested) {
             if (count == maxCount || (count > 0 && host.scheduler.getNowMs() >= deadlineMs)) {
                 if (count < maxCount) {
                     host.hitProbe(RaftProbe.APPLY_TIME_LIMIT_REACHED);

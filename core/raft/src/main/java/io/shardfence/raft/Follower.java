@@ -252,7 +252,8 @@ final class Follower {
         RaftProgress.Builder progress = RaftProgress.newBuilder()
                 .setAppliedIndex(group.applier.getAppliedIndex())
                 .setFlushedIndex(group.retention.getCountedIndex())
-                .setLacksState(!group.applier.hasState()).setCopiedFromNode(group.applier.getCopiedFromNode())
+                .setLacksState(!group.applier.hasState())
+                .setCopiedFromNode(group.applier.getCopiedFromNode())
                 .setBehind(behind || (group.recovery.isComplete() && !group.recovery.hasAppliedRecoveredLog()))
                 .setOutOfSpace(host.checkOutOfSpace())
                 .setLogFull(behind && group.log.getUnappliedBytes() > host.budget.backlogBytes());

@@ -1,19 +1,19 @@
 package io.shardfence.raft;
 
-import java.util.ArrayList;
-import java.util.Objects;
-import io.shardfence.protocol.wire.TableFile;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.wire.RaftRebuild;
 import io.shardfence.protocol.wire.RaftSnapshotPage;
 import io.shardfence.protocol.wire.RaftSnapshotPull;
 import io.shardfence.protocol.wire.RaftSnapshotRequest;
 import io.shardfence.protocol.wire.RebuildWait;
+import io.shardfence.protocol.wire.TableFile;
 import io.shardfence.transfer.Fetch;
 import io.shardfence.transfer.FetchListener;
 import io.shardfence.transfer.Pacer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches the table files of one snapshot, and ingests them in key order. The old state must be durably discarded. */
@@ -145,7 +145,9 @@ final class IncomingSnapshot {
     }
 
     void onTick() {
-        if (isPaused() && !tables.isEmpty()) { discardFrom(tables.getFirst()); }
+        if (isPaused() && !tables.isEmpty()) {
+            discardFrom(tables.getFirst());
+        }
         long receivedByteCount = getReceivedByteCount();
         if (receivedByteCount > lastReceivedByteCount) {
             lastProgressMs = host.getNowMs();
@@ -248,13 +250,18 @@ final class IncomingSnapshot {
 
         /** Counts keys and values, like the estimate of the total. */
         long getReceivedByteCount() {
-            double byteCount = files.stream().mapToLong(ArrivingFile::getReceivedByteCount).sum();
+            double byteCount =
+                    files.stream().mapToLong(ArrivingFile::getReceivedByteCount).sum();
             return (long) (byteCount / Math.max(1, getFileByteCount()) * table.getRowByteCount());
         }
 
         @Nullable
         Fetch findRunningFetch() {
-            return files.stream().map(file -> file.fetch).filter(Objects::nonNull).findFirst().orElse(null);
+            return files.stream()
+                    .map(file -> file.fetch)
+                    .filter(Objects::nonNull)
+                    .findFirst()
+                    .orElse(null);
         }
 
         void ingestIfFetched() {

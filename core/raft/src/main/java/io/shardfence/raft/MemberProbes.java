@@ -71,7 +71,10 @@ final class MemberProbes {
             }
             Replicator replicator = leader.getReplicator(node);
             member.setRecovered(replicator == null || replicator.isRecoveryComplete());
-            member.setCopiedFromNode(replicator == null ? group.applier.getCopiedFromNode() : replicator.getProgress().getCopiedFromNode());
+            member.setCopiedFromNode(
+                    replicator == null
+                            ? group.applier.getCopiedFromNode()
+                            : replicator.getProgress().getCopiedFromNode());
             if (member.getState() == ReplicaState.REPLICA_STATE_RECEIVING_SNAPSHOT) {
                 member.setRebuild(
                         replicator == null

@@ -1,19 +1,13 @@
 package io.shardfence.raft;
 
-import com.google.protobuf.ByteString;
 import io.shardfence.protocol.env.KeyRange;
-import io.shardfence.protocol.env.RowCheck;
 import io.shardfence.protocol.env.StoreSnapshot;
-import io.shardfence.protocol.env.TableExport;
 import io.shardfence.protocol.wire.RaftAppliedState;
 import io.shardfence.protocol.wire.RaftOutgoingSnapshot;
-import io.shardfence.protocol.wire.RaftSnapshotPage;
 import io.shardfence.protocol.wire.RaftSnapshotPull;
 import io.shardfence.protocol.wire.RaftSnapshotReply;
 import io.shardfence.protocol.wire.RaftSnapshotRequest;
 import io.shardfence.transfer.Pacer;
-import java.util.ArrayDeque;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A storage snapshot of one group, exported as table files a few ahead of its receiver, from any key that it names. */
@@ -35,20 +29,19 @@ final class OutgoingSnapshot {
     private final long rowByteCount;
     private final long writeBudgetBytes;
     private final long appendedBytesAtStart;
-    
+
     private final Stopwatch silence = new Stopwatch();
     private final Stopwatch lackOfSpace = new Stopwatch();
     private @Nullable RaftSnapshotPull lastPull;
 
-    
     private long lastHeardMs;
     private long lastProgressMs;
     private boolean durable;
-    
+
     private boolean closed;
 
     private OutgoingSnapshot(RaftOutgoingSnapshot record, StoreSnapshot snapshot, RaftGroup group, HostContext host) {
-        
+
         this.group = group;
         this.host = host;
         node = record.getReceiver();
@@ -100,7 +93,8 @@ final class OutgoingSnapshot {
     }
 
     boolean isActive() {
-        return host.peers.isAlive(node) && (exporter.isExporting() || host.getNowMs() - lastProgressMs < STALL_TIMEOUT_MS);
+        return host.peers.isAlive(node)
+                && (exporter.isExporting() || host.getNowMs() - lastProgressMs < STALL_TIMEOUT_MS);
     }
 
     /** A storage snapshot keeps overwritten rows on the disk, so one that makes no progress outlives only so many writes. */

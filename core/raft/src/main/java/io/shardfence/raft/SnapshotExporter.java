@@ -69,7 +69,10 @@ final class SnapshotExporter {
     }
 
     List<RaftSnapshotPage> listReadyPages() {
-        return pages.stream().map(page -> page.result).takeWhile(Objects::nonNull).toList();
+        return pages.stream()
+                .map(page -> page.result)
+                .takeWhile(Objects::nonNull)
+                .toList();
     }
 
     boolean isExporting() {
@@ -98,7 +101,8 @@ final class SnapshotExporter {
             page.deleteFiles();
             if (page.isStoreFile() && page.hasFile(pull.getFailedTableId())) {
                 remainingFallbackPageCount = nextFallbackPageCount;
-                nextFallbackPageCount = Math.min(MAX_FALLBACK_PAGE_COUNT, FALLBACK_GROWTH_FACTOR * nextFallbackPageCount);
+                nextFallbackPageCount =
+                        Math.min(MAX_FALLBACK_PAGE_COUNT, FALLBACK_GROWTH_FACTOR * nextFallbackPageCount);
             }
         }
         startExports();
@@ -109,7 +113,9 @@ final class SnapshotExporter {
         long tableBytes = host.budget.tableBytes();
         long byteCount = 0;
         for (int index = 0;
-                index < MAX_PAGE_COUNT && byteCount < MAX_FULL_TABLE_COUNT * tableBytes && splitDeadlineMs == Long.MAX_VALUE;
+                index < MAX_PAGE_COUNT
+                        && byteCount < MAX_FULL_TABLE_COUNT * tableBytes
+                        && splitDeadlineMs == Long.MAX_VALUE;
                 index++) {
             if (index == pages.size()) {
                 ByteString startKey = index == 0 ? receiverKey : pages.get(index - 1).endKey;
@@ -124,7 +130,9 @@ final class SnapshotExporter {
             if (result == null && page.deadlineMs == Long.MAX_VALUE) {
                 page.startExport();
             }
-            byteCount += result == null ? tableBytes : result.getFile().getByteCount() + result.getChanges().getByteCount();
+            byteCount += result == null
+                    ? tableBytes
+                    : result.getFile().getByteCount() + result.getChanges().getByteCount();
         }
     }
 
@@ -136,7 +144,9 @@ final class SnapshotExporter {
     private final class Page {
         final ByteString startKey;
         ByteString endKey;
-        @Nullable RaftSnapshotPage result;
+
+        @Nullable
+        RaftSnapshotPage result;
         /** Finite while its export runs. */
         long deadlineMs = Long.MAX_VALUE;
 
@@ -190,12 +200,13 @@ final class SnapshotExporter {
             RowCheck check = group.applier.createRowCheck();
             boolean[] isIntact = {true};
             RowCheck recordingCheck = (key, value) -> isIntact[0] &= check.checkRow(key, value);
-            snapshot.exportTable(List.of(getRange()), 0, new byte[0], host.budget.tableBytes(), recordingCheck, export -> {
-                onRowsExported(export);
-                if (!isIntact[0]) {
-                    group.applier.reportDamagedRow();
-                }
-            });
+            snapshot.exportTable(
+                    List.of(getRange()), 0, new byte[0], host.budget.tableBytes(), recordingCheck, export -> {
+                        onRowsExported(export);
+                        if (!isIntact[0]) {
+                            group.applier.reportDamagedRow();
+                        }
+                    });
         }
 
         private void onRowsExported(TableExport export) {

@@ -1,18 +1,13 @@
 package io.shardfence.raft;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import io.shardfence.protocol.env.BulkVisitor;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.RowCheck;
-import io.shardfence.protocol.env.Scheduler;
-import io.shardfence.protocol.env.StorePage;
 import io.shardfence.protocol.env.StoreSnapshot;
-import io.shardfence.transfer.Direction;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Reads a group's whole state once, before another replica discards its own for it. Damage here makes this replica
@@ -20,18 +15,18 @@ import java.util.stream.Stream;
  */
 final class SourceVerifier {
     private static final int PAGE_BYTES = 64 << 20;
- private static final int MAX_SCAN_COUNT = 4;
+    private static final int MAX_SCAN_COUNT = 4;
     /** After this long without a request, the progress and the result are dropped. */
     private static final long IDLE_TIMEOUT_MS = 10_000;
 
     private final HostContext host;
     private final RaftGroup group;
- private final ArrayDeque<KeyRange> unreadRanges = new ArrayDeque<>();
- /** Those of the running scans. */
- private final List<StoreSnapshot> snapshots = new ArrayList<>();
+    private final ArrayDeque<KeyRange> unreadRanges = new ArrayDeque<>();
+    /** Those of the running scans. */
+    private final List<StoreSnapshot> snapshots = new ArrayList<>();
 
     private Phase phase = Phase.IDLE;
-    
+
     private long lastRequestMs;
 
     private enum Phase {
@@ -51,7 +46,7 @@ final class SourceVerifier {
         if (phase == Phase.IDLE) {
             phase = Phase.READING;
             splitState();
- startScans();
+            startScans();
         }
         return phase == Phase.VERIFIED;
     }

@@ -43,7 +43,8 @@ final class CopyComparison {
     }
 
     void onRequest(int node, long appliedIndex) {
-        if (appliedIndex >= lastResultIndex && !isRunning()) { requestingNodes.add(node);
+        if (appliedIndex >= lastResultIndex && !isRunning()) {
+            requestingNodes.add(node);
         }
     }
 
@@ -110,14 +111,17 @@ final class CopyComparison {
     /** Returns the next step of the running comparison. It takes each owned chunk to be of the mean size. */
     ScrubStep.Builder createStep() {
         RowCursor from = state.getScrub().getComparison().getCursor();
-        ScrubStep.Builder step = ScrubStep.newBuilder().setComparesRange(true).setFrom(from).addAllNodes(getNodes());
+        ScrubStep.Builder step =
+                ScrubStep.newBuilder().setComparesRange(true).setFrom(from).addAllNodes(getNodes());
         ChunkSpace space = state.getSpace();
         long ownedChunkCount = state.getOwnership().getOwnedExtents(0, Integer.MAX_VALUE).stream()
                 .mapToLong(extent -> extent.end() - extent.start())
                 .sum();
-        long remainingChunkCount = Math.max(1, ownedChunkCount * stepMultiplier * passStepBytes / Math.max(1, state.getByteCount()));
+        long remainingChunkCount =
+                Math.max(1, ownedChunkCount * stepMultiplier * passStepBytes / Math.max(1, state.getByteCount()));
         int extentCount = 0;
-        for (Extent extent : state.getOwnership().getOwnedExtents(space.getChunk(from.getPosition()), Integer.MAX_VALUE)) {
+        for (Extent extent :
+                state.getOwnership().getOwnedExtents(space.getChunk(from.getPosition()), Integer.MAX_VALUE)) {
             remainingChunkCount = ++extentCount > MAX_EXTENT_COUNT ? 0 : remainingChunkCount;
             if (remainingChunkCount < extent.end() - extent.start()) {
                 int endChunk = extent.start() + (int) remainingChunkCount;

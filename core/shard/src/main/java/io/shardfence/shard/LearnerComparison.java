@@ -22,16 +22,16 @@ final class LearnerComparison {
 
     private final ShardState state;
     private final Replica replica;
- private final CopyComparison comparison;
+    private final CopyComparison comparison;
     private final LongSupplier clockMs;
     /** The learners that are ready for their promotion, and that the latest pass does not include. */
     private final Set<Integer> waitingLearners = new TreeSet<>();
 
     private final Map<Integer, Long> unusableSinceMsByNode = new TreeMap<>();
- private List<Integer> lastLeavingVoters = List.of();
+    private List<Integer> lastLeavingVoters = List.of();
 
     LearnerComparison(ShardState state, Replica replica, CopyComparison comparison, LongSupplier clockMs) {
- this.comparison = comparison;
+        this.comparison = comparison;
         this.state = state;
         this.replica = replica;
         this.clockMs = clockMs;
@@ -44,7 +44,9 @@ final class LearnerComparison {
             return true;
         }
         ScrubProgress progress = state.getScrub();
-        if (!progress.getLearnersList().contains(learner) && comparison.includesNodes(Stream.concat(Stream.of(learner), leavingVoters.stream()).toList())) {
+        if (!progress.getLearnersList().contains(learner)
+                && comparison.includesNodes(Stream.concat(Stream.of(learner), leavingVoters.stream())
+                        .toList())) {
             waitingLearners.remove(learner);
             return !comparison.isRunning() && progress.getDisputesCount() == 0 && !comparison.isUncomparedCopy(learner);
         }
@@ -60,14 +62,21 @@ final class LearnerComparison {
     boolean needsPass() {
         waitingLearners.removeIf(
                 node -> !isLearner(node) || state.getScrub().getLearnersList().contains(node));
-        return !waitingLearners.isEmpty() && !comparison.isRunning() && state.getScrub().getDisputesCount() == 0
+        return !waitingLearners.isEmpty()
+                && !comparison.isRunning()
+                && state.getScrub().getDisputesCount() == 0
                 && listRunningLearners().isEmpty();
     }
 
     /** Returns the nodes that a {@link CopyComparison} must have in order to replace the pass of {@link #needsPass}. */
     List<Integer> listWaitingNodes() {
         return needsPass()
-                ? Stream.of(waitingLearners, lastLeavingVoters, comparison.getNodes().stream().filter(this::isLearner).toList())
+                ? Stream.of(
+                                waitingLearners,
+                                lastLeavingVoters,
+                                comparison.getNodes().stream()
+                                        .filter(this::isLearner)
+                                        .toList())
                         .flatMap(Collection::stream)
                         .filter(this::isPresentMember)
                         .toList()
@@ -80,7 +89,8 @@ final class LearnerComparison {
     }
 
     boolean isPresentMember(int node) {
-        return replica.getMembers().contains(node) && !selectPresentNodes(List.of(node)).isEmpty();
+        return replica.getMembers().contains(node)
+                && !selectPresentNodes(List.of(node)).isEmpty();
     }
 
     /** Returns the learners of a pass that begins now. Without those of the last pass, two learners could take turns for ever. */

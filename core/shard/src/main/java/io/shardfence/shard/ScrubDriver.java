@@ -1,13 +1,12 @@
 package io.shardfence.shard;
 
-import io.shardfence.protocol.wire.ReplicaComparison;
-import java.util.stream.Stream;
 import io.shardfence.protocol.Disputes;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.Dispute;
 import io.shardfence.protocol.wire.DisputeState;
 import io.shardfence.protocol.wire.Envelope;
+import io.shardfence.protocol.wire.ReplicaComparison;
 import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.ScrubDigest;
 import io.shardfence.protocol.wire.ScrubMessage;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,16 +45,16 @@ final class ScrubDriver {
     private final Proposals proposals;
     private final ScrubReader reader;
     private final LearnerComparison learners;
- private final CopyComparison comparison;
+    private final CopyComparison comparison;
     private final long scheduleStartMs;
     /** The differences that copies have found, and that are not in the log yet. */
     private final Set<Dispute> copyMismatches = new LinkedHashSet<>();
 
     private @Nullable Step step;
-    
+
     private long recheckTimeMs = Long.MIN_VALUE;
     private int recheckCount;
-    
+
     private boolean proposing;
     private long nextActionMs = Long.MIN_VALUE;
     private int pageCount;
@@ -63,7 +63,9 @@ final class ScrubDriver {
     private record Step(
             long index,
             RowCursor from,
-            @Nullable Dispute dispute, boolean comparesRange, List<Integer> voters,
+            @Nullable Dispute dispute,
+            boolean comparesRange,
+            List<Integer> voters,
             List<Integer> nodes,
             Map<Integer, ScrubMessage> answers) {}
 
@@ -73,7 +75,10 @@ final class ScrubDriver {
         this.replica = replica;
         this.proposals = proposals;
         this.reader = reader;
-        comparison = new CopyComparison(state, replica, (long) server.rules().getScrubPageCount() * server.rules().getMaxPageBytes());
+        comparison = new CopyComparison(
+                state,
+                replica,
+                (long) server.rules().getScrubPageCount() * server.rules().getMaxPageBytes());
         learners = new LearnerComparison(state, replica, comparison, server::getNowMs);
         scheduleStartMs = server.getNowMs() + server.rules().getScrubPeriodMs() / START_DELAYS_PER_PERIOD;
         pageCount = server.rules().getScrubPageCount();
@@ -149,7 +154,7 @@ final class ScrubDriver {
     void resign() {
         learners.resign();
         comparison.resign();
- copyMismatches.clear();
+        copyMismatches.clear();
         abandonStep();
     }
 
@@ -170,12 +175,15 @@ final class ScrubDriver {
     private boolean advanceComparison() {
         if (!comparison.isRunning()) {
             List<Integer> nodes = comparison.selectNodes(Stream.concat(
-                    learners.listWaitingNodes().stream(), comparison.listWaitingVoters().stream().filter(learners::isPresentMember)).toList());
+                            learners.listWaitingNodes().stream(),
+                            comparison.listWaitingVoters().stream().filter(learners::isPresentMember))
+                    .toList());
             if (nodes.isEmpty()) {
                 return false;
             }
             learners.onComparisonBegun();
-            proposeComparison(ReplicaComparison.newBuilder().addAllNodes(nodes).setCursor(RowCursor.getDefaultInstance()));
+            proposeComparison(
+                    ReplicaComparison.newBuilder().addAllNodes(nodes).setCursor(RowCursor.getDefaultInstance()));
         } else if (comparison.takeTimeout()) {
             proposePassInsteadOfComparison();
         } else if (!comparison.getNodes().stream().allMatch(learners::isPresentMember)) {
@@ -219,7 +227,8 @@ final class ScrubDriver {
 
     private boolean hasNewRequest() {
         ScrubProgress progress = state.getScrub();
-        return !comparison.listWaitingVoters().isEmpty() || learners.needsPass()
+        return !comparison.listWaitingVoters().isEmpty()
+                || learners.needsPass()
                 || (progress.getLacksVoter() && !progress.hasCursor())
                 || state.getFence().getScrubRequestCount() != progress.getRequestCount()
                 || progress.getConflictCount() + progress.getCompletedConflictCount() > 0;
@@ -286,8 +295,16 @@ final class ScrubDriver {
     }
 
     private void proposeStep(ScrubStep.Builder entry, @Nullable Dispute dispute) {
-        proposeEntry(ShardEntry.newBuilder().setScrubStep(entry), () -> step = new Step(
-                replica.getAppliedIndex(), entry.getFrom(), dispute, entry.getComparesRange(), replica.getVoters(), List.copyOf(entry.getNodesList()), new TreeMap<>()));
+        proposeEntry(
+                ShardEntry.newBuilder().setScrubStep(entry),
+                () -> step = new Step(
+                        replica.getAppliedIndex(),
+                        entry.getFrom(),
+                        dispute,
+                        entry.getComparesRange(),
+                        replica.getVoters(),
+                        List.copyOf(entry.getNodesList()),
+                        new TreeMap<>()));
     }
 
     private static boolean awaitsVerdict(Dispute dispute) {
@@ -404,7 +421,8 @@ final class ScrubDriver {
         proposeEntry(
                 ShardEntry.newBuilder()
                         .setScrubResult(
-                                ScrubResult.newBuilder().setProgress(progress).addAllOutvotedNodes(outvotedNodes)), comparison::onResultApplied);
+                                ScrubResult.newBuilder().setProgress(progress).addAllOutvotedNodes(outvotedNodes)),
+                comparison::onResultApplied);
     }
 
     /** Each step gets the share of the period that it has of the shard's bytes. */
@@ -420,7 +438,9 @@ final class ScrubDriver {
                     .setRequested(false)
                     .setCompletionTimeUs(progress.getLacksVoter() ? progress.getCompletionTimeUs() : getWallTimeUs())
                     // The next pass forgets the learners of this one, so their promotion needs time.
-.setNextStepTimeUs(Math.max(progress.getStartTimeUs() + periodUs, progress.getLearnersCount() == 0 ? 0 : getWallTimeUs() + 1000 * RETRY_DELAY_MS));
+                    .setNextStepTimeUs(Math.max(
+                            progress.getStartTimeUs() + periodUs,
+                            progress.getLearnersCount() == 0 ? 0 : getWallTimeUs() + 1000 * RETRY_DELAY_MS));
         }
     }
 

@@ -1,12 +1,12 @@
 package io.shardfence.shard;
 
-import io.shardfence.shard.state.RangeScan;
 import io.shardfence.protocol.env.Scheduler;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.ScrubDigest;
 import io.shardfence.protocol.wire.ScrubMessage;
 import io.shardfence.protocol.wire.ScrubStep;
 import io.shardfence.protocol.wire.ShardEntry;
+import io.shardfence.shard.state.RangeScan;
 import io.shardfence.shard.state.ReplicaOrigin;
 import io.shardfence.shard.state.ScrubScan;
 import io.shardfence.shard.state.ShardState;
@@ -26,7 +26,7 @@ final class ScrubReader {
     private final ShardState state;
     private final ReplicaOrigin origin;
     private @Nullable ScrubScan scan;
- private @Nullable RangeScan rangeScan;
+    private @Nullable RangeScan rangeScan;
     private Scheduler.@Nullable Cancellable grant;
     private @Nullable ScrubDigest digest;
     /** The unfinished file of a step that saves its rows. */

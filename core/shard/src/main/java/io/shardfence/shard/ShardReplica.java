@@ -1,6 +1,5 @@
 package io.shardfence.shard;
 
-import io.shardfence.shard.state.RangeScan;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Recoveries;
 import io.shardfence.protocol.Topologies;
@@ -31,6 +30,7 @@ import io.shardfence.raft.StateMachine;
 import io.shardfence.shard.state.ChunkMeasurement;
 import io.shardfence.shard.state.DirectiveActions;
 import io.shardfence.shard.state.HistoryFencing;
+import io.shardfence.shard.state.RangeScan;
 import io.shardfence.shard.state.ShardProbe;
 import io.shardfence.shard.state.ShardState;
 import io.shardfence.shard.state.WriteActions;

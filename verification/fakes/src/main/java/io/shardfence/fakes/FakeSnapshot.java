@@ -1,10 +1,9 @@
 package io.shardfence.fakes;
 
 import io.shardfence.protocol.env.BulkVisitor;
-import io.shardfence.protocol.env.StoreFiles;
-import java.util.random.RandomGenerator;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.RowCheck;
+import io.shardfence.protocol.env.StoreFiles;
 import io.shardfence.protocol.env.StorePage;
 import io.shardfence.protocol.env.StoreReader;
 import io.shardfence.protocol.env.StoreSnapshot;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** A snapshot of a {@link FakeStateStore}. Its calls complete after a seeded delay, in any order. */
@@ -28,7 +28,7 @@ final class FakeSnapshot implements StoreSnapshot {
     private final StateImage image;
     private final Runnable onClose;
     private boolean closed;
- private @Nullable StoreFiles files;
+    private @Nullable StoreFiles files;
 
     FakeSnapshot(FakeStateStore store, KeyRange range, StateImage image, Runnable onClose) {
         this.onClose = onClose;

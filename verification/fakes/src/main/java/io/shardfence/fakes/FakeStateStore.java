@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** A {@link StateStore} on a {@link FakeDisk}. It throws where a caller breaks the interface's contract. */
 public final class FakeStateStore implements StateStore {
     private static final long CHECKPOINT_DELETION_DELAY_MS = 100;
- private static final int STORE_FILE_REFUSAL_ODDS = 32;
+    private static final int STORE_FILE_REFUSAL_ODDS = 32;
 
     private final Map<ByteString, FakeDisk.Checkpoint> unflushedCheckpoints = new LinkedHashMap<>();
     private final FakeDisk disk;
@@ -44,7 +44,7 @@ public final class FakeStateStore implements StateStore {
     private long backgroundBytesPerSecond;
     private int openSnapshotCount;
     private int runningScanCount;
- private boolean refusesStoreFiles;
+    private boolean refusesStoreFiles;
 
     /** Recovers from {@code disk}, whose previous process must have crashed. */
     public FakeStateStore(FakeDisk disk, FakeProcess process) {
@@ -139,7 +139,10 @@ public final class FakeStateStore implements StateStore {
     @Override
     public void ingestStoreFile(long tableId, Consumer<Boolean> onEnd) {
         StateImage table = readTable(tableId);
-        boolean isRefused = table == null || refusesStoreFiles || image.hasRows(table.getRange()) || process.getRandom().nextInt(STORE_FILE_REFUSAL_ODDS) == 0;
+        boolean isRefused = table == null
+                || refusesStoreFiles
+                || image.hasRows(table.getRange())
+                || process.getRandom().nextInt(STORE_FILE_REFUSAL_ODDS) == 0;
         ingestRows(tableId, isRefused ? null : table, null, onEnd);
     }
 
@@ -153,7 +156,8 @@ public final class FakeStateStore implements StateStore {
         return bytes == null ? null : StateImage.decodeTable(bytes);
     }
 
-    private void ingestRows(long tableId, @Nullable StateImage table, @Nullable FailureRecord failureRecord, Consumer<Boolean> onEnd) {
+    private void ingestRows(
+            long tableId, @Nullable StateImage table, @Nullable FailureRecord failureRecord, Consumer<Boolean> onEnd) {
         recordWrite(Long.BYTES);
         if (table != null) {
             addTableRows(tableId, table);
@@ -240,9 +244,12 @@ public final class FakeStateStore implements StateStore {
     private StoreSnapshot openCheckpointSnapshot(ByteString label, FakeDisk.Checkpoint checkpoint) {
         openSnapshotCount++;
         return new FakeSnapshot(this, checkpoint.range(), checkpoint.image(), () -> {
-            unflushedCheckpoints.remove(label);
-            process.schedule(
-                    CHECKPOINT_DELETION_DELAY_MS, () -> disk.getCheckpoints().remove(label)); }).addFiles(process.getRandom());
+                    unflushedCheckpoints.remove(label);
+                    process.schedule(
+                            CHECKPOINT_DELETION_DELAY_MS,
+                            () -> disk.getCheckpoints().remove(label));
+                })
+                .addFiles(process.getRandom());
     }
 
     @Override

@@ -14,7 +14,8 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** The files of a {@link FakeStateStore}'s checkpoint. Each export makes up a base with missing, outdated and deleted rows. */
-record FakeStoreFiles(FakeStateStore store, KeyRange range, StateImage image, RandomGenerator random, BooleanSupplier isClosed)
+record FakeStoreFiles(
+        FakeStateStore store, KeyRange range, StateImage image, RandomGenerator random, BooleanSupplier isClosed)
         implements StoreFiles {
     private static final int MIN_FILE_BYTES = 512;
     /** One range in this many cannot be sent as a file. */
@@ -62,7 +63,8 @@ record FakeStoreFiles(FakeStateStore store, KeyRange range, StateImage image, Ra
             }
             return true;
         });
-        scheduleCompletion(List.of(subrange), () -> onExport.accept(isUsable[0] ? writeFiles(base[0], changes[0]) : null));
+        scheduleCompletion(
+                List.of(subrange), () -> onExport.accept(isUsable[0] ? writeFiles(base[0], changes[0]) : null));
     }
 
     private long getFileBytes() {

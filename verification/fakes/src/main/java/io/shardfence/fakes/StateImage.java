@@ -1,11 +1,11 @@
 package io.shardfence.fakes;
 
-import java.nio.charset.StandardCharsets;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.RowDigest;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.StoreReader;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +84,9 @@ record StateImage(TreePMap<byte[], byte[]> entries, long byteCount) implements S
     StateImage putAll(StateImage table) {
         StateImage image = this;
         for (Map.Entry<byte[], byte[]> entry : table.entries.entrySet()) {
-            image = Arrays.equals(entry.getValue(), TOMBSTONE) ? image.delete(entry.getKey()) : image.put(entry.getKey(), entry.getValue());
+            image = Arrays.equals(entry.getValue(), TOMBSTONE)
+                    ? image.delete(entry.getKey())
+                    : image.put(entry.getKey(), entry.getValue());
         }
         return image;
     }

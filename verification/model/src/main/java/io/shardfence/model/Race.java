@@ -359,13 +359,28 @@ public enum Race implements KnownRace {
             Bounds.DROPPED_ROW, "NoFalseMismatch", "The two replicas of a batch read at different log indexes."),
     UNCHECKED_REBUILD(Bounds.FLIPPED_ROWS, "NoFlippedRowSpreads", "A rebuild's source does not check its rows."),
     COPY_OUTVOTES_ORIGINAL(Bounds.DROPPED_ROW, "GoodRowSurvives", "The scrub counts a replica and its copy as two."),
-    COPY_COUNTS_AS_SPARE(Bounds.REPLACED_REPLICAS, "SpareMeansTwoRightReplicas", "A new replica is a spare before it is compared."),
-    COPY_IS_COMPARED_WITH_SOURCE(Bounds.REPLACED_REPLICAS, "SpareMeansTwoRightReplicas", "A new replica is compared only with its source."),
-    RETURNED_COPY_IS_ORIGINAL(Bounds.REPLACED_REPLICAS, "SpareMeansTwoRightReplicas", "A replica that is rebuilt from its own copy is not compared."),
-    PROMOTION_WITHOUT_COMPARISON(Bounds.REPLACED_REPLICAS, "RightRowSurvives", "An uncompared learner replaces a working voter."),
-    COMPARISON_OUTLIVES_REBUILD(Bounds.REPLACED_REPLICAS, "SpareMeansTwoRightReplicas", "A comparison counts for rows that arrived after its step."),
-    DISCARDED_PAGE_KEEPS_BASE(Bounds.INTERRUPTED_TRANSFERS, "DeletedRowStaysDeleted", "A store's file stays when its changes are discarded."),
-    RESTART_KEEPS_BASE(Bounds.INTERRUPTED_TRANSFERS, "DeletedRowStaysDeleted", "A store's file outlives a restart without its changes."),
+    COPY_COUNTS_AS_SPARE(
+            Bounds.REPLACED_REPLICAS, "SpareMeansTwoRightReplicas", "A new replica is a spare before it is compared."),
+    COPY_IS_COMPARED_WITH_SOURCE(
+            Bounds.REPLACED_REPLICAS, "SpareMeansTwoRightReplicas", "A new replica is compared only with its source."),
+    RETURNED_COPY_IS_ORIGINAL(
+            Bounds.REPLACED_REPLICAS,
+            "RightRowSurvives",
+            "A replica that is rebuilt from its own copy is not compared."),
+    PROMOTION_WITHOUT_COMPARISON(
+            Bounds.REPLACED_REPLICAS, "RightRowSurvives", "An uncompared learner replaces a working voter."),
+    COMPARISON_OUTLIVES_REBUILD(
+            Bounds.REPLACED_REPLICAS,
+            "SpareMeansTwoRightReplicas",
+            "A comparison counts for rows that arrived after its step."),
+    DISCARDED_PAGE_KEEPS_BASE(
+            Bounds.INTERRUPTED_TRANSFERS,
+            "DeletedRowStaysDeleted",
+            "A store's file stays when its changes are discarded."),
+    RESTART_KEEPS_BASE(
+            Bounds.INTERRUPTED_TRANSFERS,
+            "DeletedRowStaysDeleted",
+            "A store's file outlives a restart without its changes."),
     MARKER_IS_IGNORED(
             Bounds.ALL_VOLUMES,
             "HistoryKeepsItsWrites",

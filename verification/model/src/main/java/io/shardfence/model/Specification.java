@@ -16,7 +16,7 @@ enum Specification {
     PAUSE("pause.pml", "VOTERS 5"),
     WATCH("watch.pml", "ATTEMPTS 3"),
     CONFIRMATION("confirmation.pml", "REPLICAS 3"),
- NEW_REPLICAS("new_replicas.pml", "NODES 4"),
+    NEW_REPLICAS("new_replicas.pml", "NODES 4"),
     GROWTH("growth.pml", "SERVERS 4"),
     BOOTSTRAP("bootstrap.pml", "NODES 4"),
     ROLLBACK("rollback.pml", "DECISIONS 4"),

@@ -1,25 +1,25 @@
 package io.shardfence.simulator;
 
-import io.shardfence.simulator.workload.OperatorClient;
-import io.shardfence.protocol.wire.Command;
-import io.shardfence.protocol.wire.StartScrubCommand;
-import io.shardfence.protocol.wire.ScrubProgress;
-import io.shardfence.protocol.wire.AdminRequest;
-import io.shardfence.protocol.wire.ShardsQuery;
-import java.util.Set;
-import java.util.TreeSet;
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.checker.OperationType;
 import io.shardfence.fakes.Commands;
+import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
+import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.ScrubProgress;
+import io.shardfence.protocol.wire.ShardsQuery;
+import io.shardfence.protocol.wire.StartScrubCommand;
 import io.shardfence.raft.RaftOptions;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.RuleSet;
 import io.shardfence.simulator.cluster.SimulatedNode;
+import io.shardfence.simulator.workload.OperatorClient;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -91,13 +91,21 @@ class LearnerComparisonTest extends WrongRowScenario {
     void equalReplicaMovesWhileAnotherVoterIsDownAndAWholePassFollows() {
         startWithMissingRow(1);
         simulation.runOperations(OperationType.SET, simulation.getAllKeys());
-        simulation.requireOutcome(Commands.createMaintenance("reboot", goodReplicas.get(0).getInfo().getName(), 3_600_000), OUTCOME_STATUS_OK);
+        simulation.requireOutcome(
+                Commands.createMaintenance(
+                        "reboot", goodReplicas.get(0).getInfo().getName(), 3_600_000),
+                OUTCOME_STATUS_OK);
         goodReplicas.get(0).getProcess().crash();
         // A requested pass takes the place of the comparison of two replicas.
         simulation.requireOutcome(
-                Command.newBuilder().setId("scrub").setStartScrub(StartScrubCommand.getDefaultInstance()).build(), OUTCOME_STATUS_OK);
-        simulation.waitUntil("the pass is requested", () -> getLeader().findShardState(0).getFence().getScrubRequestCount() > 0);
-
+                Command.newBuilder()
+                        .setId("scrub")
+                        .setStartScrub(StartScrubCommand.getDefaultInstance())
+                        .build(),
+                OUTCOME_STATUS_OK);
+        simulation.waitUntil(
+                "the pass is requested",
+                () -> getLeader().findShardState(0).getFence().getScrubRequestCount() > 0);
 
         removeServer(goodReplicas.get(1));
         waitUntilReplaced(goodReplicas.subList(1, 2));
@@ -133,7 +141,8 @@ class LearnerComparisonTest extends WrongRowScenario {
         simulation.runOperations(OperationType.SET, simulation.getAllKeys());
         Set<Integer> origins = new TreeSet<>();
         cluster.getNetwork().addFilter((sender, receiver, lane, message) -> {
-            if (message.getScrub().hasDigest() && getLeader().findShardState(0).getScrub().getComparison().hasCursor()) {
+            if (message.getScrub().hasDigest()
+                    && getLeader().findShardState(0).getScrub().getComparison().hasCursor()) {
                 origins.add(message.getScrub().getOriginNode());
             }
             return true;
@@ -150,13 +159,21 @@ class LearnerComparisonTest extends WrongRowScenario {
                 .hasSize(2)
                 .contains(goodReplicas.get(1).getId())
                 .doesNotContain(source.getId());
-        assertThat(origins).containsExactlyInAnyOrder(source.getId(), goodReplicas.get(1).getId());
+        assertThat(origins)
+                .containsExactlyInAnyOrder(source.getId(), goodReplicas.get(1).getId());
     }
 
     private int readSpareCount() {
-        return simulation.requireReply(
-                callback -> simulation.getOperator().sendRequest(AdminRequest.newBuilder().setShards(ShardsQuery.getDefaultInstance()), OperatorClient.MAX_TIMEOUT_MS, callback))
-                .getShards().getShards(0).getSpareReplicaCount();
+        return simulation
+                .requireReply(callback -> simulation
+                        .getOperator()
+                        .sendRequest(
+                                AdminRequest.newBuilder().setShards(ShardsQuery.getDefaultInstance()),
+                                OperatorClient.MAX_TIMEOUT_MS,
+                                callback))
+                .getShards()
+                .getShards(0)
+                .getSpareReplicaCount();
     }
 
     private void waitForSpare() {

@@ -41,7 +41,12 @@ record GroupCondition(
     int getSpareCount() {
         int spareCount = getUsableCount() - Groups.getQuorumSize(listVoters().size());
         if (spareCount > 0) {
-            spareCount = Math.max(0, spareCount - (int) members.stream().filter(GroupCondition::isUncomparedVoter).count());
+            spareCount = Math.max(
+                    0,
+                    spareCount
+                            - (int) members.stream()
+                                    .filter(GroupCondition::isUncomparedVoter)
+                                    .count());
         }
         if (spareCount > 0
                 && hasCutLink()
@@ -106,7 +111,10 @@ record GroupCondition(
         members.stream()
                 .filter(member -> !isUsable(member))
                 .forEach(member -> reasons.add(nodeNames.apply(member.getNode()) + " " + describeState(member)));
-        members.stream().filter(member -> hasUncomparedVoter() && isUncomparedVoter(member)).forEach(member -> reasons.add(nodeNames.apply(member.getNode()) + " has a new replica that has not been compared with a second one"));
+        members.stream()
+                .filter(member -> hasUncomparedVoter() && isUncomparedVoter(member))
+                .forEach(member -> reasons.add(nodeNames.apply(member.getNode())
+                        + " has a new replica that has not been compared with a second one"));
         members.forEach(member -> listUnheardVoters(member)
                 .forEach(other ->
                         reasons.add(nodeNames.apply(member.getNode()) + " does not hear " + nodeNames.apply(other))));

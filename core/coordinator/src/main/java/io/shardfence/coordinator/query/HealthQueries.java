@@ -116,7 +116,10 @@ public record HealthQueries(LeaderContext context, HealthProber prober) {
     /** A member that a replica move adds or has removed impairs nothing while the other members leave a spare replica. */
     boolean isImpaired(GroupCondition group) {
         if (group.group() == Groups.COORDINATOR || group.getSpareCount() < 1) {
-            return !group.isAvailable() || group.hasUnusableMember() || group.hasCutLink() || group.hasUncomparedVoter();
+            return !group.isAvailable()
+                    || group.hasUnusableMember()
+                    || group.hasCutLink()
+                    || group.hasUncomparedVoter();
         }
         ShardInfo shard = context.state().getTopology().getShards(group.group());
         return group.members().stream()

@@ -81,7 +81,8 @@ record ScrubQueries(LeaderContext context) {
 
     private void addProgress(ScrubStatus.Builder status, int shard, ScrubProgress progress) {
         boolean pending = progress.getRequested()
-                || progress.getLacksVoter()|| progress.getComparison().hasCursor()
+                || progress.getLacksVoter()
+                || progress.getComparison().hasCursor()
                 || !progress.getDisputesList().stream().allMatch(Disputes::isUndecided)
                 || progress.getRequestCount() != context.state().getScrubRequestCount();
         status.setShardCount(status.getShardCount() + 1)

@@ -1,4 +1,5 @@
 package io.shardfence.shard.state;
+
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -9,7 +10,10 @@ import java.util.stream.Stream;
 public record Extent(int start, int end, int owner, long storageId, long mapVersion) {
     /** Replicas that own the same chunks in the same extents get the same hash. */
     static int hashBounds(List<Extent> extents) {
-        return extents.stream().flatMap(extent -> Stream.of(extent.start(), extent.end())).toList().hashCode();
+        return extents.stream()
+                .flatMap(extent -> Stream.of(extent.start(), extent.end()))
+                .toList()
+                .hashCode();
     }
 
     Extent withRange(int newStart, int newEnd) {

@@ -1,7 +1,5 @@
 package io.shardfence.shard.state;
 
-import java.util.Arrays;
-import java.util.stream.IntStream;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.StoreSnapshot;
@@ -9,9 +7,10 @@ import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.ScrubDigest;
 import io.shardfence.protocol.wire.ScrubStep;
 import java.util.ArrayList;
-
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * Digests the owned rows of a step with {@code compares_range}, as of its creation. The digest is a sum over the rows, so the
@@ -19,7 +18,7 @@ import java.util.function.Consumer;
  */
 public final class RangeScan implements AutoCloseable {
     private static final int SLICE_COUNT = 8;
- private static final int MAX_CUT_EXTENT_COUNT = 4 * SLICE_COUNT;
+    private static final int MAX_CUT_EXTENT_COUNT = 4 * SLICE_COUNT;
 
     private final StoreSnapshot snapshot;
     private final ScrubDigest.Builder digest = ScrubDigest.newBuilder();
@@ -39,7 +38,7 @@ public final class RangeScan implements AutoCloseable {
         for (int slice = 0; slice < SLICE_COUNT; slice++) {
             RowDigester digester = new RowDigester(state.getRowFormat(), StoreKeys.ID_PREFIX_BYTES);
             // A damaged row ends its slice, which suffices to fail the comparison.
-snapshot.scanRows(selectSlice(extents, space, slice), 0, digester::addRow, nextKey -> {
+            snapshot.scanRows(selectSlice(extents, space, slice), 0, digester::addRow, nextKey -> {
                 digest.setHash(digest.getHash() + digester.getHash())
                         .setDamagedRowCount(digest.getDamagedRowCount() + digester.getDamagedRowCount());
                 if (--remainingSliceCount == 0) {
@@ -54,7 +53,8 @@ snapshot.scanRows(selectSlice(extents, space, slice), 0, digester::addRow, nextK
         List<Extent> extents = state.ownership.getOwnedExtents(0, Integer.MAX_VALUE);
         return IntStream.range(0, SLICE_COUNT)
                 .boxed()
-                .flatMap(slice -> selectSlice(extents, state.getSpace(), slice).stream().limit(MAX_CUT_EXTENT_COUNT))
+                .flatMap(slice ->
+                        selectSlice(extents, state.getSpace(), slice).stream().limit(MAX_CUT_EXTENT_COUNT))
                 .map(KeyRange::start)
                 .sorted(Arrays::compareUnsigned)
                 .toList();
@@ -68,7 +68,8 @@ snapshot.scanRows(selectSlice(extents, space, slice), 0, digester::addRow, nextK
     /** Each range costs a seek and its readahead, so extents are cut only if they are too few to be shared evenly. */
     private static List<KeyRange> selectSlice(List<Extent> extents, ChunkSpace space, int slice) {
         if (extents.size() > MAX_CUT_EXTENT_COUNT) {
-            return extents.subList(extents.size() * slice / SLICE_COUNT, extents.size() * (slice + 1) / SLICE_COUNT)
+            return extents
+                    .subList(extents.size() * slice / SLICE_COUNT, extents.size() * (slice + 1) / SLICE_COUNT)
                     .stream()
                     .map(extent -> StoreKeys.encodeRows(extent, space))
                     .toList();

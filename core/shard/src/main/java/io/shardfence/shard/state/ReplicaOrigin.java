@@ -26,14 +26,15 @@ public final class ReplicaOrigin {
             ByteBuffer buffer = ByteBuffer.wrap(stored);
             node = buffer.getInt();
             nextNode = buffer.getInt();
- comparedNode = buffer.hasRemaining() ? buffer.getInt() : 0;
+            comparedNode = buffer.hasRemaining() ? buffer.getInt() : 0;
             if (nextNode > 0 && nextNode != state.env.nodeId()) {
                 saveNodes(node, nextNode);
             }
         }
     }
 
-    public int getNode() { return Math.abs(node);
+    public int getNode() {
+        return Math.abs(node);
     }
 
     /** Returns the origin if these rows were copied from another replica and have not equalled a second one since, or else 0. */
@@ -50,7 +51,9 @@ public final class ReplicaOrigin {
                 comparedNode = entry.getScrubStep().getNodesList().contains(ownNode) ? ownNode : 0;
                 saveNodes(node, nextNode);
             }
-        } else if (entry.hasScrubResult() && comparedNode != 0 && !entry.getScrubResult().getProgress().getComparison().hasCursor()) {
+        } else if (entry.hasScrubResult()
+                && comparedNode != 0
+                && !entry.getScrubResult().getProgress().getComparison().hasCursor()) {
             endComparison(entry.getScrubResult().getProgress().hasComparison());
         } else if (entry.getScrubStep().getNodesCount() > 0
                 && !entry.getScrubStep().getNodesList().contains(ownNode)) {
@@ -84,13 +87,14 @@ public final class ReplicaOrigin {
 
     private void saveNodes(int newNode, int newNextNode) {
         node = negateIfForeign(newNode);
- nextNode = negateIfForeign(newNextNode);
- comparedNode = negateIfForeign(comparedNode);
+        nextNode = negateIfForeign(newNextNode);
+        comparedNode = negateIfForeign(comparedNode);
         state.store.put(
                 StoreKeys.ORIGIN,
                 ByteBuffer.allocate(3 * Integer.BYTES)
                         .putInt(node)
-                        .putInt(nextNode).putInt(comparedNode)
+                        .putInt(nextNode)
+                        .putInt(comparedNode)
                         .array());
     }
 }

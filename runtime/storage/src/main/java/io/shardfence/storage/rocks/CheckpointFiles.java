@@ -38,9 +38,15 @@ final class CheckpointFiles implements StoreFiles {
         StateDatabase database = context.database();
         try {
             layout.complete(Optional.of(CheckpointLayout.readLayout(
-                    directory, database.checkpointOptions, range, database.sizes.getTableFileBytes() / MIN_BASE_DIVISOR)));
+                    directory,
+                    database.checkpointOptions,
+                    range,
+                    database.sizes.getTableFileBytes() / MIN_BASE_DIVISOR)));
         } catch (RocksDBException e) {
-            LOG.warn("cannot list the files of the checkpoint {}, so its rows are exported: {}", directory, e.getMessage());
+            LOG.warn(
+                    "cannot list the files of the checkpoint {}, so its rows are exported: {}",
+                    directory,
+                    e.getMessage());
             layout.complete(Optional.empty());
         }
     }
@@ -85,7 +91,10 @@ final class CheckpointFiles implements StoreFiles {
         } catch (RocksDBException | IOException | UncheckedIOException e) {
             // A checkpoint is deleted if it takes too much space.
             if (!closed && directory.toFile().exists()) {
-                LOG.warn("cannot send a file of the checkpoint {}, so its rows are exported: {}", directory, e.getMessage());
+                LOG.warn(
+                        "cannot send a file of the checkpoint {}, so its rows are exported: {}",
+                        directory,
+                        e.getMessage());
             }
             return false;
         }

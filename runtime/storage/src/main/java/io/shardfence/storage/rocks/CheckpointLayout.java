@@ -29,7 +29,9 @@ final class CheckpointLayout {
         RangeMap<Boolean> lowerRanges = new RangeMap<>();
         // The files of level 0 hold the keys of all groups, and their level does not order them.
         for (LiveTable table : tables) {
-            if (table.level() > 0 && range.encloses(table.range()) && lowerRanges.listOverlapping(table.range()).isEmpty()) {
+            if (table.level() > 0
+                    && range.encloses(table.range())
+                    && lowerRanges.listOverlapping(table.range()).isEmpty()) {
                 bases.add(table);
             }
             lowerRanges.put(table.range(), true);
@@ -38,14 +40,16 @@ final class CheckpointLayout {
     }
 
     /** A base below {@code minBaseBytes} is not worth its own ingestion. */
-    static CheckpointLayout readLayout(Path directory, Options options, KeyRange range, long minBaseBytes) throws RocksDBException {
+    static CheckpointLayout readLayout(Path directory, Options options, KeyRange range, long minBaseBytes)
+            throws RocksDBException {
         try (RocksDB checkpoint = RocksDB.openReadOnly(options, directory.toString())) {
             List<LiveTable> tables = checkpoint.getLiveFilesMetaData().stream()
                     .map(LiveTable::new)
                     .filter(table -> table.range().overlaps(range))
                     .sorted(Comparator.comparingInt(LiveTable::level).reversed())
                     .toList();
-            return new CheckpointLayout(range, minBaseBytes, tables, StoreRecord.decode(checkpoint.get(StoreRecord.KEY), directory));
+            return new CheckpointLayout(
+                    range, minBaseBytes, tables, StoreRecord.decode(checkpoint.get(StoreRecord.KEY), directory));
         }
     }
 
@@ -56,7 +60,10 @@ final class CheckpointLayout {
         long smallBaseBytes = 0;
         for (LiveTable base : bases) {
             boolean isLarge = base.byteCount() >= minBaseBytes;
-            if (isLarge && (smallBaseBytes > 0 || !StoreSnapshot.haveSameTablePrefix(lastKey, base.range().start()))) {
+            if (isLarge
+                    && (smallBaseBytes > 0
+                            || !StoreSnapshot.haveSameTablePrefix(
+                                    lastKey, base.range().start()))) {
                 keys.add(base.range().start());
             }
             smallBaseBytes += base.byteCount();
@@ -73,7 +80,9 @@ final class CheckpointLayout {
     Optional<LiveTable> findBase(KeyRange part) {
         return deletedRanges.stream().anyMatch(part::overlaps)
                 ? Optional.empty()
-                : bases.stream().filter(base -> base.byteCount() >= minBaseBytes && part.encloses(base.range())).findFirst();
+                : bases.stream()
+                        .filter(base -> base.byteCount() >= minBaseBytes && part.encloses(base.range()))
+                        .findFirst();
     }
 
     List<LiveTable> listOverlappingTables(KeyRange part) {

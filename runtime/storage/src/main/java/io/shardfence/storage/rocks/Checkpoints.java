@@ -167,7 +167,10 @@ final class Checkpoints {
         CheckpointRowSource source =
                 new CheckpointRowSource(directory, context.database().checkpointOptions, context.threads());
         recoveredSources.add(source);
-        snapshots.put(label, new RocksSnapshot(context, range, source, () -> scheduleDeletion(directory)).addFiles(openFiles(directory, range)));
+        snapshots.put(
+                label,
+                new RocksSnapshot(context, range, source, () -> scheduleDeletion(directory))
+                        .addFiles(openFiles(directory, range)));
         context.threads().checkpointer.submit(() -> directories.add(directory));
     }
 

@@ -19,7 +19,7 @@ final class Ingestion implements Write {
     private final Function<Path, Optional<KeyRange>> rangeReader;
     private final CompletableFuture<Optional<KeyRange>> range = new CompletableFuture<>();
     private final CompletableFuture<Boolean> outcome = new CompletableFuture<>();
- private boolean storeFile;
+    private boolean storeFile;
 
     Ingestion(
             long index,

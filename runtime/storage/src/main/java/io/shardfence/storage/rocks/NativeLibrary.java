@@ -1,8 +1,6 @@
 package io.shardfence.storage.rocks;
 
 import com.sun.jna.Function;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import io.shardfence.storage.StorageException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -14,6 +12,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDB;
 import org.rocksdb.util.Environment;
 
@@ -73,7 +73,7 @@ final class NativeLibrary {
             extractLibrary(resource, directory, library);
         }
         RocksDB.loadLibrary(List.of(directory.toString()));
- loadedLibrary = library;
+        loadedLibrary = library;
     }
 
     /** The lock makes one of many starting nodes extract, and lets the next reuse a killed one's temporary file. */

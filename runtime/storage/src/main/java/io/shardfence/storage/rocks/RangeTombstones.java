@@ -42,7 +42,8 @@ final class RangeTombstones {
                 if (Arrays.equals(block.key(), BLOCK_NAME)) {
                     CodedInputStream handle = CodedInputStream.newInstance(block.value());
                     for (Entry tombstone : readBlock(file, handle.readRawVarint64(), handle.readRawVarint32())) {
-                        byte[] startKey = Arrays.copyOf(tombstone.key(), tombstone.key().length - TableEntries.TRAILER_BYTES);
+                        byte[] startKey =
+                                Arrays.copyOf(tombstone.key(), tombstone.key().length - TableEntries.TRAILER_BYTES);
                         ranges.add(new KeyRange(startKey, tombstone.value()));
                     }
                 }
@@ -58,7 +59,8 @@ final class RangeTombstones {
     private static List<Entry> readBlock(RandomAccessFile file, long offset, int byteCount) throws IOException {
         ByteBuffer block = readBytes(file, offset, byteCount);
         int restartCount = block.getInt(byteCount - Integer.BYTES) & RESTART_COUNT_MASK;
-        CodedInputStream input = CodedInputStream.newInstance(block.array(), 0, byteCount - Integer.BYTES * (restartCount + 1));
+        CodedInputStream input =
+                CodedInputStream.newInstance(block.array(), 0, byteCount - Integer.BYTES * (restartCount + 1));
         List<Entry> entries = new ArrayList<>();
         byte[] key = {};
         while (!input.isAtEnd()) {

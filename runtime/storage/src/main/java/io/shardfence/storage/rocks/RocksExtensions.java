@@ -24,8 +24,8 @@ final class RocksExtensions {
     /** Returns {@code SstFileReader::NewTableIterator()}, which has internal keys and also shows deletions and old versions. */
     static SstFileReaderIterator openTableIterator(SstFileReader reader) {
         Function function = NativeLibrary.findFunction("_ZN7rocksdb13SstFileReader16NewTableIteratorEv");
-        UniquePointer iterator =
-                (UniquePointer) function.invoke(UniquePointer.class, new Object[] {new Pointer(reader.getNativeHandle())});
+        UniquePointer iterator = (UniquePointer)
+                function.invoke(UniquePointer.class, new Object[] {new Pointer(reader.getNativeHandle())});
         return new SstFileReaderIterator(reader, iterator.address) {};
     }
 

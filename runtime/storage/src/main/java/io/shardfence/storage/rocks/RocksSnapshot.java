@@ -1,10 +1,9 @@
 package io.shardfence.storage.rocks;
 
 import io.shardfence.protocol.env.BulkVisitor;
-import org.rocksdb.AbstractTableFilter;
-import io.shardfence.protocol.env.StoreFiles;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.RowCheck;
+import io.shardfence.protocol.env.StoreFiles;
 import io.shardfence.protocol.env.StorePage;
 import io.shardfence.protocol.env.StoreSnapshot;
 import io.shardfence.protocol.env.TableExport;
@@ -36,7 +35,7 @@ final class RocksSnapshot implements StoreSnapshot {
 
     private volatile boolean closed;
 
- private @Nullable CheckpointFiles files;
+    private @Nullable CheckpointFiles files;
 
     RocksSnapshot(Context context, KeyRange range, RowSource source, Runnable onClose) {
         this.source = source;
@@ -168,8 +167,10 @@ final class RocksSnapshot implements StoreSnapshot {
     public void close() {
         if (!closed) {
             closed = true;
- if (files != null) { files.close(); }
- releaseReference();
+            if (files != null) {
+                files.close();
+            }
+            releaseReference();
         }
     }
 

@@ -1,8 +1,5 @@
 package io.shardfence.storage.rocks;
 
-import java.util.function.UnaryOperator;
-import io.shardfence.protocol.env.VersionMarks;
-import java.util.concurrent.atomic.AtomicBoolean;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.env.DamagedKeysException;
 import io.shardfence.protocol.env.DiskUsage;
@@ -17,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +49,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     private final Checkpoints checkpoints;
     private final ManualCompactions compactions;
     private final Overlay overlay = new Overlay();
- private final AtomicBoolean removingTombstones = new AtomicBoolean();
+    private final AtomicBoolean removingTombstones = new AtomicBoolean();
 
     /** Callbacks and background failures go to {@code logicExecutor}. */
     public RocksStateStore(Path directory, StateStoreOptions options, Executor logicExecutor) {
@@ -253,7 +251,8 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
             flusher.flushAndWait();
             checkpoints.createCheckpoint(directory, range, label);
         });
-        return openLiveSnapshot(range, () -> checkpoints.scheduleDeletion(directory)).addFiles(checkpoints.openFiles(directory, range));
+        return openLiveSnapshot(range, () -> checkpoints.scheduleDeletion(directory))
+                .addFiles(checkpoints.openFiles(directory, range));
     }
 
     @Override

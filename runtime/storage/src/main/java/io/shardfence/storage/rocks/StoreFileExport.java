@@ -58,13 +58,18 @@ final class StoreFileExport {
                 TableEntries entries = new TableEntries(table.path(), context.database().checkpointOptions);
                 sources.add(new Source(table, entries));
                 TableProperties properties = entries.reader.getTableProperties();
-                if (RangeTombstones.readRanges(table.path(), properties.getNumRangeDeletions()).stream().anyMatch(range::overlaps)) {
+                if (RangeTombstones.readRanges(table.path(), properties.getNumRangeDeletions()).stream()
+                        .anyMatch(range::overlaps)) {
                     return false;
                 } else if (table.equals(base)) {
-                    rowByteCount = properties.getRawKeySize() + properties.getRawValueSize() - TableEntries.TRAILER_BYTES * properties.getNumEntries();
+                    rowByteCount = properties.getRawKeySize()
+                            + properties.getRawValueSize()
+                            - TableEntries.TRAILER_BYTES * properties.getNumEntries();
                 }
             }
-            if (!writeChanges(sources.stream().filter(source -> !source.table().equals(base)).toList())) {
+            if (!writeChanges(sources.stream()
+                    .filter(source -> !source.table().equals(base))
+                    .toList())) {
                 return false;
             }
         } finally {
@@ -110,7 +115,9 @@ final class StoreFileExport {
         long pacedTimeNs = System.nanoTime();
         byte[] lastKey = null;
         try (TableWriter writer = new TableWriter(context.database().exportOptions)) {
-            for (Source source; (source = queue.poll()) != null && range.contains(source.entries().getKey()); ) {
+            for (Source source;
+                    (source = queue.poll()) != null
+                            && range.contains(source.entries().getKey()); ) {
                 byte[] key = source.entries().getKey();
                 if (!Arrays.equals(key, lastKey)) {
                     lastKey = key;

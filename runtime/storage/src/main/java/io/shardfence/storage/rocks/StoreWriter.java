@@ -35,7 +35,7 @@ final class StoreWriter {
     private final BackgroundMonitor monitor;
     private final BackgroundErrors errors;
     private final IngestExternalFileOptions ingestionOptions;
- private final IngestExternalFileOptions storeFileOptions;
+    private final IngestExternalFileOptions storeFileOptions;
     /** The writes of the open batch that the database does not have. */
     private List<Write> stagedWrites = new ArrayList<>();
 
@@ -63,11 +63,13 @@ final class StoreWriter {
         this.monitor = monitor;
         ingestionOptions = createIngestionOptions();
         // The file keeps its sequence numbers, so older snapshots may see its rows. None is open in its range.
-        storeFileOptions = RocksExtensions.allowStoreFiles(createIngestionOptions()).setSnapshotConsistency(false);
+        storeFileOptions =
+                RocksExtensions.allowStoreFiles(createIngestionOptions()).setSnapshotConsistency(false);
     }
 
     private IngestExternalFileOptions createIngestionOptions() {
-        return database.instance.registerResource(new IngestExternalFileOptions())
+        return database.instance
+                .registerResource(new IngestExternalFileOptions())
                 .setMoveFiles(true)
                 .setWriteGlobalSeqno(false)
                 // RocksDB would wait for ever for a flush that failed.
@@ -256,12 +258,13 @@ final class StoreWriter {
 
     /** An ingestion cannot be part of a batch, so it precedes its batch, together with the earlier writes of its range. */
     private boolean ingestTable(Ingestion ingestion, KeyRange range) throws RocksDBException, IOException {
- Path table = ingestion.getPath();
+        Path table = ingestion.getPath();
         List<Write> earlierWrites = extractStagedWrites(range);
         if (!earlierWrites.isEmpty()) {
             writeBatch(earlierWrites);
         }
-        if (ingestion.isStoreFile() && !deletedRanges.getPublishedRanges().listOverlapping(range).isEmpty()) {
+        if (ingestion.isStoreFile()
+                && !deletedRanges.getPublishedRanges().listOverlapping(range).isEmpty()) {
             // Retiring the range here would leave a tombstone in the file's way.
             return false;
         }
@@ -278,7 +281,9 @@ final class StoreWriter {
             ManifestMarker.writeMarker(database.directory);
             return true;
         } catch (RocksDBException | IOException e) {
-            if (ingestion.isStoreFile() && e instanceof RocksDBException error && StateDatabase.hasCode(error, Status.Code.InvalidArgument)) {
+            if (ingestion.isStoreFile()
+                    && e instanceof RocksDBException error
+                    && StateDatabase.hasCode(error, Status.Code.InvalidArgument)) {
                 // RocksDB has refused the file before it wrote the manifest.
                 database.ingestionLink.deleteLink();
                 return false;
@@ -308,7 +313,8 @@ final class StoreWriter {
                 throw e;
             }
             // The memtable overlaps the file.
-            flusher.flushAndWait(); ingestLink(ingestionOptions);
+            flusher.flushAndWait();
+            ingestLink(ingestionOptions);
         }
     }
 

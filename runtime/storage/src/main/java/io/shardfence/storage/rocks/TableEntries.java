@@ -95,7 +95,8 @@ final class TableEntries implements AutoCloseable {
         key = Arrays.copyOf(internalKey, internalKey.length - TRAILER_BYTES);
         trailer = ByteBuffer.wrap(internalKey).order(ByteOrder.LITTLE_ENDIAN).getLong(key.length);
         if ((byte) trailer != DELETION_TYPE && (byte) trailer != VALUE_TYPE) {
-            throw new RocksDBException("a table file has an entry of type " + (byte) trailer + ", which the store never writes");
+            throw new RocksDBException(
+                    "a table file has an entry of type " + (byte) trailer + ", which the store never writes");
         }
         return true;
     }

@@ -45,7 +45,7 @@ final class TableWriter implements TableScan.Sink, ExportedFile, AutoCloseable {
     private final BitSet blockEnds = new BitSet();
 
     private int rowCount;
- private boolean opened;
+    private boolean opened;
     private long fileByteCount;
 
     TableWriter(Options options) throws IOException {
@@ -86,9 +86,11 @@ final class TableWriter implements TableScan.Sink, ExportedFile, AutoCloseable {
     }
 
     TableExport finish(long rowByteCount, byte @Nullable [] nextKey) throws RocksDBException {
-        if (!opened) { return TableExport.NO_ROWS;
+        if (!opened) {
+            return TableExport.NO_ROWS;
         }
-        writer.finish(); blockEnds.set(Math.max(0, rowCount - 1));
+        writer.finish();
+        blockEnds.set(Math.max(0, rowCount - 1));
         TableFile table = verifyRows(readRows);
         if (table == null) {
             LoggerFactory.getLogger(RocksStateStore.class)
@@ -161,8 +163,10 @@ final class TableWriter implements TableScan.Sink, ExportedFile, AutoCloseable {
 
     /** Does nothing after the first row. */
     private void openWriter() {
-        if (opened) { return; }
- opened = true;
+        if (opened) {
+            return;
+        }
+        opened = true;
         try {
             writer.open(file.getPath().toString());
         } catch (RocksDBException e) {

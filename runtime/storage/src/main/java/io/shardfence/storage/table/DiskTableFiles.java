@@ -1,10 +1,8 @@
 package io.shardfence.storage.table;
 
-import io.shardfence.protocol.TableChecksum;
-import java.nio.ByteBuffer;
-import java.nio.file.StandardOpenOption;
 import com.sun.nio.file.ExtendedOpenOption;
 import io.shardfence.config.DurableFiles;
+import io.shardfence.protocol.TableChecksum;
 import io.shardfence.protocol.env.DiskPacer;
 import io.shardfence.protocol.env.IncomingTable;
 import io.shardfence.protocol.env.InheritedTable;
@@ -12,9 +10,11 @@ import io.shardfence.protocol.env.TableFiles;
 import io.shardfence.protocol.wire.TableFile;
 import io.shardfence.storage.StorageException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;

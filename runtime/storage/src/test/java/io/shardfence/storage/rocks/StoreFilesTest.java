@@ -1,6 +1,5 @@
 package io.shardfence.storage.rocks;
 
-import org.rocksdb.MutableColumnFamilyOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -30,13 +29,15 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.CompactionOptions;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.RocksDBException;
 
 /** Sends a range of one store to another as its own files. Each test checks the recipient by a scan and by a lookup of every key. */
 class StoreFilesTest {
     private static final int ROW_COUNT = 4_000;
     private static final int STORAGE_ID = 1;
-    private static final KeyRange RANGE = new KeyRange(StoreDriver.createPrefix(STORAGE_ID), StoreDriver.createPrefix(STORAGE_ID + 1));
+    private static final KeyRange RANGE =
+            new KeyRange(StoreDriver.createPrefix(STORAGE_ID), StoreDriver.createPrefix(STORAGE_ID + 1));
     private static final ByteString LABEL = ByteString.copyFromUtf8("label");
 
     private final TreeMap<byte[], byte[]> expectedRows = new TreeMap<>(Arrays::compareUnsigned);
@@ -68,7 +69,9 @@ class StoreFilesTest {
 
     @Test
     void compactedRangeTravelsAsItsFilesAndStaysInTheLastLevel() {
-        List<Long> sizes = source.store.getDatabase().listTables().stream().map(LiveTable::byteCount).toList();
+        List<Long> sizes = source.store.getDatabase().listTables().stream()
+                .map(LiveTable::byteCount)
+                .toList();
 
         transferAndCheck();
 
@@ -173,7 +176,8 @@ class StoreFilesTest {
     @ValueSource(ints = {0, 5})
     void rangeTombstoneMakesOnlyItsOwnPartAnExportOfRows(int level) throws RocksDBException {
         StateDatabase database = source.store.getDatabase();
-        for (KeyRange range : List.of(StoreDriver.createRange(STORAGE_ID, 100, 103), StoreDriver.createRange(STORAGE_ID + 1, 0, 9))) {
+        for (KeyRange range :
+                List.of(StoreDriver.createRange(STORAGE_ID, 100, 103), StoreDriver.createRange(STORAGE_ID + 1, 0, 9))) {
             database.rocks.deleteRange(database.writeOptions, range.start(), range.end());
             expectedRows.subMap(range.start(), range.end()).clear();
         }
@@ -216,8 +220,10 @@ class StoreFilesTest {
         recipient.store.put(createKey(5), new byte[] {1});
         recipient.flush();
         try (StoreSnapshot checkpoint = openCheckpoint()) {
-            long id = receiveFile(exportFiles(checkpoint, listParts(checkpoint).get(0)).base());
-            assertThat(recipient.<Boolean>waitForResult(onEnd -> recipient.store.ingestStoreFile(id, onEnd))).isFalse();
+            long id = receiveFile(
+                    exportFiles(checkpoint, listParts(checkpoint).get(0)).base());
+            assertThat(recipient.<Boolean>waitForResult(onEnd -> recipient.store.ingestStoreFile(id, onEnd)))
+                    .isFalse();
         }
         assertThat(recipient.store.get(createKey(5))).containsExactly(1);
         assertThat(recipient.countRows(RANGE)).isEqualTo(1);
@@ -257,7 +263,8 @@ class StoreFilesTest {
             transferAndCheck();
 
             recipient.compactAllLevels();
-            StorePage page = recipient.waitForResult(onPage -> snapshot.readPage(List.of(otherRange), 100, 1 << 20, onPage));
+            StorePage page =
+                    recipient.waitForResult(onPage -> snapshot.readPage(List.of(otherRange), 100, 1 << 20, onPage));
             assertThat(page.keys()).hasSize(10);
         }
         assertThat(recipient.countRows(BackgroundErrors.ALL_KEYS)).isEqualTo(ROW_COUNT + 20);
@@ -285,7 +292,8 @@ class StoreFilesTest {
     void fileWithAFlippedBitIsNotSent() throws Exception {
         try (StoreSnapshot checkpoint = openCheckpoint()) {
             List<KeyRange> parts = listParts(checkpoint);
-            try (RandomAccessFile file = new RandomAccessFile(source.store.getDatabase().listTables().get(0).path().toFile(), "rw")) {
+            try (RandomAccessFile file = new RandomAccessFile(
+                    source.store.getDatabase().listTables().get(0).path().toFile(), "rw")) {
                 file.seek(file.length() / 2);
                 int value = file.read();
                 file.seek(file.length() / 2);
@@ -302,7 +310,8 @@ class StoreFilesTest {
         putRow(1, new byte[] {1});
         try (StoreSnapshot checkpoint = openCheckpoint()) {
             KeyRange part = listParts(checkpoint).get(0);
-            StoreFiles.Export export = source.waitForResult(onExport -> checkpoint.getFiles().exportFiles(part, (key, value) -> value.limit() != 1, onExport));
+            StoreFiles.Export export = source.waitForResult(
+                    onExport -> checkpoint.getFiles().exportFiles(part, (key, value) -> value.limit() != 1, onExport));
             assertThat(export).isNull();
         }
     }
@@ -318,7 +327,8 @@ class StoreFilesTest {
 
         long[] rowCount = {0};
         try (StoreSnapshot snapshot = recipient.store.openSnapshot(RANGE)) {
-            recipient.<byte[]>waitForResult(onEnd -> snapshot.scanRows(List.of(RANGE), 2, (key, offset, value) -> ++rowCount[0] > 0, onEnd));
+            recipient.<byte[]>waitForResult(
+                    onEnd -> snapshot.scanRows(List.of(RANGE), 2, (key, offset, value) -> ++rowCount[0] > 0, onEnd));
         }
         assertThat(rowCount[0]).isEqualTo(ROW_COUNT);
     }
@@ -344,11 +354,15 @@ class StoreFilesTest {
 
     private void flushToLevel(int level) throws RocksDBException {
         StateDatabase database = source.store.getDatabase();
-        database.rocks.setOptions(MutableColumnFamilyOptions.parse("disable_auto_compactions=true").build());
+        database.rocks.setOptions(MutableColumnFamilyOptions.parse("disable_auto_compactions=true")
+                .build());
         source.flush();
         if (level > 0) {
             try (CompactionOptions options = new CompactionOptions()) {
-                List<String> paths = database.listTables().stream().filter(table -> table.level() == 0).map(table -> table.path().toString()).toList();
+                List<String> paths = database.listTables().stream()
+                        .filter(table -> table.level() == 0)
+                        .map(table -> table.path().toString())
+                        .toList();
                 database.rocks.compactFiles(options, paths, level, 0, null);
             }
         }
@@ -382,14 +396,16 @@ class StoreFilesTest {
     }
 
     private long receiveFile(TableFile file) {
-        assertThat(LocalTransfer.copyExport(source.store.getTableFiles(), recipient.store.getTableFiles(), file)).isEqualTo(Verdict.INTACT);
+        assertThat(LocalTransfer.copyExport(source.store.getTableFiles(), recipient.store.getTableFiles(), file))
+                .isEqualTo(Verdict.INTACT);
         source.store.getTableFiles().deleteExport(file.getId());
         return file.getId();
     }
 
     private void ingestTable(TableFile file) {
         long id = receiveFile(file);
-        assertThat(recipient.<Boolean>waitForResult(onEnd -> recipient.store.ingestTable(id, null, onEnd))).isTrue();
+        assertThat(recipient.<Boolean>waitForResult(onEnd -> recipient.store.ingestTable(id, null, onEnd)))
+                .isTrue();
     }
 
     private void transferAndCheck() {
@@ -405,13 +421,15 @@ class StoreFilesTest {
             if (files != null) {
                 filePartCount++;
                 long id = receiveFile(files.base());
-                recipient.pollUntil(() -> recipient.<Boolean>waitForResult(onEnd -> recipient.store.ingestStoreFile(id, onEnd)));
+                recipient.pollUntil(
+                        () -> recipient.<Boolean>waitForResult(onEnd -> recipient.store.ingestStoreFile(id, onEnd)));
                 if (files.changes() != null) {
                     ingestTable(files.changes());
                 }
                 continue;
             }
-            TableExport rows = source.waitForResult(onExport -> checkpoint.exportTable(List.of(part), 0, new byte[0], Integer.MAX_VALUE, onExport));
+            TableExport rows = source.waitForResult(
+                    onExport -> checkpoint.exportTable(List.of(part), 0, new byte[0], Integer.MAX_VALUE, onExport));
             if (rows.table() != null) {
                 rowPartCount++;
                 ingestTable(rows.table());
@@ -425,10 +443,15 @@ class StoreFilesTest {
         Map<String, ByteBuffer> expected = new TreeMap<>();
         expectedRows.forEach((key, value) -> expected.put(HexFormat.of().formatHex(key), ByteBuffer.wrap(value)));
         Map<String, ByteBuffer> scanned = new TreeMap<>();
-        recipient.store.scan(RANGE.start(), RANGE.end(), (key, value) -> scanned.put(HexFormat.of().formatHex(key), ByteBuffer.wrap(value)) == null);
+        recipient.store.scan(
+                RANGE.start(),
+                RANGE.end(),
+                (key, value) -> scanned.put(HexFormat.of().formatHex(key), ByteBuffer.wrap(value)) == null);
         assertThat(scanned).isEqualTo(expected);
         for (int row = 0; row < ROW_COUNT + 500; row++) {
-            assertThat(recipient.store.get(createKey(row))).as("row %d", row).isEqualTo(expectedRows.get(createKey(row)));
+            assertThat(recipient.store.get(createKey(row)))
+                    .as("row %d", row)
+                    .isEqualTo(expectedRows.get(createKey(row)));
         }
     }
 }

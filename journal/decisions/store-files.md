@@ -1,0 +1,48 @@
+# Whole replicas travel as the store's files
+
+## Problem
+
+A rebuild read every row, wrote it into a new table file and decoded that file again. With JSON payments that took 16 CPU-s for each GiB, and a dead server was repaired at 180 MiB/s while 30 of 32 cores were idle.
+A trial that sent RocksDB's own files took 0.42 CPU-s. [An earlier entry](resumed-rebuilds.md) had rejected that by reasoning, because an ordinary ingestion replaces sequence numbers. RocksDB's `allow_db_generated_files` keeps them.
+
+## Options
+
+Only the last was built. The first is the trial's design, and the reasons against it come from that trial and from RocksDB's ingestion job.
+
+| Option | Verdict |
+|---|---|
+| Send the files of all levels | Overlapping files need one call, and the top level spans the whole replica. So nothing is ingested before the last byte: no resumption, and one call for 3,000 files. On an empty server the upper levels land in level 0 and stall its writes. The source must first compact level 0. And a file that the source once ingested has its sequence number only in the manifest, so it would arrive *below* the rows that it overrides. |
+| Compact the source into its last level first | Rewrites every row, as an export does |
+| Compact the upper levels of a checkpoint into one | `compactFiles` does not cut at the boundaries of the level below, so the overlaps still form one chain |
+| **One bottom file as it is, and the upper entries of its range as a small new file** | Chosen. The pages, their recorded key and the checkpoint stay as they were. The small file is ingested in the ordinary way, and so gets a later sequence number. It costs an export of about a tenth of the rows. |
+
+The upper entries include deletions, which the iterator of RocksJava's `SstFileReader` hides. The library exports `SstFileReader::NewTableIterator`, which shows them, and `RocksExtensions` calls it through JNA.
+No iterator shows range tombstones, so `RangeTombstones` parses their block. A page that one overlaps is exported as rows. They are rare, because the store unlinks moved chunks and writes a tombstone only for the rest.
+
+The base is read once, into memory, and RocksDB verifies that copy. Sending it from the disk would save the memory, but read it three times: for the block checksums, the file's checksum and the pieces.
+
+## Traps
+
+`StoreFilesTest` checks each by a scan and by a lookup of every key.
+
+| Trap | Answer |
+|---|---|
+| The Java API refuses a store's file | The flag is set through the C API |
+| Levels in the wrong order give a right scan and a wrong `get` | No two store files overlap. The changes are merged by sequence number. |
+| Hidden tombstones bring deleted rows back | The raw iterator. The range of a received file is read with it too, since a file may have only deletions. |
+| Level 0 holds other groups' keys, and a range tombstone spans groups | Neither is ever a base |
+| Rows that only `DeletedRanges` hides | Their page is exported as rows |
+| A key or tombstone in the recipient's range, or a compaction there | The file is refused. The store compacts that range, and the receiver retries for 5 s. Then it asks for rows: for one page, then four, and so on, until a file is accepted again. |
+| A snapshot is open on the recipient | `snapshot_consistency` is off. No snapshot covers a replica without state. |
+| The source's sequence numbers are above the recipient's | Its counter jumps, also across a restart |
+| A flipped bit is ingested silently | `verifyChecksum` on the copy. A failure leads to an export of the rows, which reports the damage. |
+| Files of another store against the marks of incremental backups | They count as new |
+| **A base without its changes** | An export of rows has no deletions, so one that replaces a half-ingested page would keep deleted rows. The receiver deletes the range first. `new_replicas.pml` and `SnapshotTest` fail without that. |
+
+Moves of chunks cannot use these files, because a key holds its group and storage id.
+
+## What it costs
+
+- The source no longer checks the row checksums of a base. The [comparison](copy-comparison.md) does, before the replica counts.
+- Overwritten and deleted values travel with their base, so their erasure period begins again on the new replica.
+- `RocksExtensions` depends on two symbols of one version of the library, and was run only on x86-64.
