@@ -1,5 +1,7 @@
 package io.shardfence.cli.data;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -41,8 +43,15 @@ class S3BackupTest {
 
     private final Map<String, String> environment = new TreeMap<>();
 
-    @Test
-    void encryptedBackupsArePrunedAndRestored() throws Exception {
+    enum Bucket {
+        CREATED_BY_THE_BACKUP,
+        VERSIONED,
+        OBJECT_LOCK
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void encryptedBackupsArePrunedAndRestored(Bucket bucket) throws Exception {
         Map<String, String> rows = TestRows.createRows(3_000);
         TestRows.writeRows(source, rows);
         environment.put(
@@ -50,6 +59,9 @@ class S3BackupTest {
                 Files.writeString(directory.resolve("key"), "k".repeat(32)).toString());
         try (S3Server server = new S3Server(directory.resolve("s3"))) {
             environment.putAll(server.getEnvironment());
+            if (bucket != Bucket.CREATED_BY_THE_BACKUP) {
+                server.createVersionedBucket("bucket", bucket == Bucket.OBJECT_LOCK);
+            }
             runProcess(source, 0, "backup");
             runProcess(source, 0, "backup", "--full");
             rows.put("later", "row");

@@ -15,7 +15,7 @@ public interface ObjectStore extends AutoCloseable {
     static ObjectStore open(RepositoryAccess access) {
         String location = access.getLocation();
         return location.startsWith(S3_SCHEME)
-                ? new TimeoutStore(new S3Store(access), location, TimeoutStore.S3_TIMEOUT)
+                ? new TimeoutStore(new S3Store(access, S3Retries.DEFAULT_DURATION), location, TimeoutStore.S3_TIMEOUT)
                 : new TimeoutStore(new DirectoryStore(Path.of(location)), location, TimeoutStore.DIRECTORY_TIMEOUT);
     }
 

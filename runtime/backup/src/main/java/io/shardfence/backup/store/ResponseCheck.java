@@ -1,5 +1,6 @@
 package io.shardfence.backup.store;
 
+import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -13,7 +14,7 @@ import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 
 /**
- * Makes the SDK repeat a request whose response is incomplete. HttpURLConnection reports a closed connection as the end of
+ * Fails a request whose response is incomplete, so that it is repeated. HttpURLConnection reports a closed connection as the end of
  * the headers or of the body, and the SDK parses an empty body as an empty listing.
  */
 final class ResponseCheck implements ExecutionInterceptor {
@@ -53,6 +54,12 @@ final class ResponseCheck implements ExecutionInterceptor {
                 && (page.nextContinuationToken() == null
                         || page.nextContinuationToken().isEmpty())) {
             throw RetryableException.create("the listing has neither IsTruncated=false nor a NextContinuationToken");
+        }
+        // A batch of deletions has the status 200 even if S3 has throttled some of its keys.
+        if (context.response() instanceof DeleteObjectsResponse batch
+                && !batch.errors().isEmpty()
+                && batch.errors().stream().allMatch(error -> S3Retries.isTransientCode(String.valueOf(error.code())))) {
+            throw RetryableException.create("some keys were not deleted: " + batch.errors().get(0));
         }
     }
 }

@@ -1,5 +1,7 @@
 package io.shardfence.backup.store;
 
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+import java.time.Duration;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.wire.RepositoryAccess;
 import java.io.IOException;
@@ -31,16 +33,17 @@ import software.amazon.awssdk.utils.Md5Utils;
 
 /** The objects under one prefix of a bucket. */
 final class S3Store implements ObjectStore {
-    private static final int MAX_ATTEMPT_COUNT = 6;
     private static final int NOT_FOUND = 404;
     private static final int PRECONDITION_FAILED = 412;
     private static final int RANGE_NOT_SATISFIABLE = 416;
 
     private final S3Client client;
+    private final S3Retries retries;
     private final String bucket;
     private final String prefix;
 
-    S3Store(RepositoryAccess access) {
+    S3Store(RepositoryAccess access, Duration retryDuration) {
+        retries = new S3Retries(retryDuration);
         String[] components =
                 (access.getLocation() + "/").substring(S3_SCHEME.length()).split("/", 2);
         bucket = components[0];
@@ -49,13 +52,12 @@ final class S3Store implements ObjectStore {
                 .region(Region.of(access.getS3Region()))
                 // Many S3 servers refuse the SDK's trailing checksums, and all check Content-MD5.
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+                // HttpURLConnection drops the error document of a refusal that precedes the body, and repeats the request at once.
+                .serviceConfiguration(configuration -> configuration.expectContinueEnabled(false))
                 .addPlugin(LegacyMd5Plugin.create())
                 .overrideConfiguration(overrides -> overrides
                         .addExecutionInterceptor(new ResponseCheck())
-                        .retryStrategy(AwsRetryStrategy.standardRetryStrategy().toBuilder()
-                                .maxAttempts(MAX_ATTEMPT_COUNT)
-                                .retryOnException(S3Store::isTransientFailure)
-                                .build()));
+                        .retryStrategy(AwsRetryStrategy.doNotRetry()));
         if (!access.getS3Endpoint().isEmpty()) {
             builder.endpointOverride(URI.create(access.getS3Endpoint())).forcePathStyle(true);
         }
@@ -75,10 +77,9 @@ final class S3Store implements ObjectStore {
     public void createRoot() throws IOException {
         try {
             try {
-                client.listObjectsV2(
-                        request -> request.bucket(bucket).prefix(prefix).maxKeys(1));
+                retries.sendRequest(() -> client.listObjectsV2(request -> request.bucket(bucket).prefix(prefix).maxKeys(1)));
             } catch (NoSuchBucketException e) {
-                client.createBucket(request -> request.bucket(bucket));
+                retries.sendRequest(() -> client.createBucket(request -> request.bucket(bucket)));
             }
         } catch (BucketAlreadyOwnedByYouException e) {
             // A concurrent backup, or an earlier attempt of this request, has created it.
@@ -110,9 +111,9 @@ final class S3Store implements ObjectStore {
     @Override
     public byte @Nullable [] readRange(String name, long offset, int maxBytes) throws IOException {
         try {
-            return client.getObjectAsBytes(request -> request.bucket(bucket)
+            return retries.sendRequest(() -> client.getObjectAsBytes(request -> request.bucket(bucket)
                             .key(prefix + name)
-                            .range("bytes=" + offset + "-" + (offset + maxBytes - 1)))
+                            .range("bytes=" + offset + "-" + (offset + maxBytes - 1))))
                     .asByteArrayUnsafe();
         } catch (SdkException e) {
             return switch (e instanceof S3Exception refusal ? refusal.statusCode() : 0) {
@@ -157,7 +158,7 @@ final class S3Store implements ObjectStore {
     @Override
     public void deleteFile(String name) throws IOException {
         try {
-            client.deleteObject(request -> request.bucket(bucket).key(prefix + name));
+            retries.sendRequest(() -> client.deleteObject(request -> request.bucket(bucket).key(prefix + name)));
         } catch (SdkException e) {
             throw createFailure("delete", name, e);
         }
@@ -173,8 +174,8 @@ final class S3Store implements ObjectStore {
                         .toList();
                 List<S3Error> errors = objects.isEmpty()
                         ? List.of()
-                        : client.deleteObjects(
-                                        request -> request.bucket(bucket).delete(delete -> delete.objects(objects)))
+                        : retries.sendRequest(() -> client.deleteObjects(
+                                        request -> request.bucket(bucket).delete(delete -> delete.objects(objects))))
                                 .errors();
                 if (!errors.isEmpty()) {
                     throw new IOException("cannot delete from bucket " + bucket + ": " + errors.get(0));
@@ -190,17 +191,21 @@ final class S3Store implements ObjectStore {
         client.close();
     }
 
-    /** These add to the SDK's own retry conditions. An XML document that does not parse was cut. */
-    private static boolean isTransientFailure(Throwable failure) {
-        return failure.getCause() instanceof XMLStreamException
-                || (failure instanceof S3Exception refusal
-                        && "ConditionalRequestConflict"
-                                .equals(refusal.awsErrorDetails().errorCode()));
-    }
-
-    private Iterable<ListObjectsV2Response> listPages(String directory, @Nullable String delimiter) {
-        return client.listObjectsV2Paginator(request ->
-                request.bucket(bucket).prefix(getKeyPrefix(directory)).delimiter(delimiter));
+    /** A page of a versioned bucket can be empty although more follow, because delete markers count toward its size. */
+    private List<ListObjectsV2Response> listPages(String directory, @Nullable String delimiter) throws IOException {
+        List<ListObjectsV2Response> pages = new ArrayList<>();
+        ListObjectsV2Request.Builder request = ListObjectsV2Request.builder()
+                .bucket(bucket)
+                .prefix(getKeyPrefix(directory))
+                .delimiter(delimiter);
+        while (true) {
+            ListObjectsV2Response page = retries.sendRequest(() -> client.listObjectsV2(request.build()));
+            pages.add(page);
+            if (Boolean.FALSE.equals(page.isTruncated())) {
+                return pages;
+            }
+            request.continuationToken(page.nextContinuationToken());
+        }
     }
 
     private String getKeyPrefix(String directory) {
@@ -209,16 +214,21 @@ final class S3Store implements ObjectStore {
 
     private void putObject(String name, ByteString contents, @Nullable String ifNoneMatch) throws IOException {
         String md5 = Md5Utils.md5AsBase64(contents.newInput());
-        client.putObject(
+        retries.sendRequest(() -> client.putObject(
                 request -> request.bucket(bucket)
                         .key(prefix + name)
                         .contentMD5(md5)
                         .ifNoneMatch(ifNoneMatch),
-                RequestBody.fromContentProvider(contents::newInput, contents.size(), "application/octet-stream"));
+                RequestBody.fromContentProvider(contents::newInput, contents.size(), "application/octet-stream")));
     }
 
     private IOException createFailure(String action, String name, SdkException cause) {
         return new IOException(
-                "cannot " + action + " " + S3_SCHEME + bucket + "/" + prefix + name + ": " + cause.getMessage(), cause);
+                "cannot " + action + " " + S3_SCHEME + bucket + "/" + prefix + name + ": " + describeFailure(cause), cause);
+    }
+
+    private static String describeFailure(SdkException failure) {
+        String code = failure instanceof S3Exception refusal ? refusal.awsErrorDetails().errorCode() : null;
+        return (code == null ? "" : code + ": ") + failure.getMessage();
     }
 }

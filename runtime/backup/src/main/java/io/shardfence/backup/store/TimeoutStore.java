@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Gives each call a timeout. A call to a hung mount ignores interrupts, so it runs on a thread that can be left behind. */
 final class TimeoutStore implements ObjectStore {
     static final Duration DIRECTORY_TIMEOUT = Duration.ofMinutes(1);
-    /** Exceeds the SDK's six attempts with their socket timeouts of 30 s, which do not cover a blocked send. */
+    /** Exceeds the retries and their socket timeouts of 30 s, which do not cover a blocked send. */
     static final Duration S3_TIMEOUT = Duration.ofMinutes(4);
 
     private static final int MIN_BYTES_PER_SECOND = 128 << 10;

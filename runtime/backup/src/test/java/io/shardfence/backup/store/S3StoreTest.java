@@ -1,5 +1,9 @@
 package io.shardfence.backup.store;
 
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.Collections;
+import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -60,16 +64,70 @@ class S3StoreTest {
         runCalls(1, response -> S3Stub.formatError(409, "ConditionalRequestConflict"));
     }
 
+    /** The SDK alone gave up after six attempts. */
+    @Test
+    void longOutageCostsOnlyTime() throws IOException {
+        try (S3Stub stub = new S3Stub(-1, UnaryOperator.identity());
+                ObjectStore store = ObjectStore.open(createAccess(stub))) {
+            stub.refusals.addAll(Collections.nCopies(7, S3Stub.formatError(500, "InternalError")));
+            store.writeFile("name", ByteString.copyFromUtf8("contents"));
+            assertThat(stub.objects).containsEntry("prefix/name", "contents");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"503, SlowDown", "403, AccessDenied", "400, ExpiredToken"})
+    void refusalOfALargeFileNamesItsCodeAndIsSentOnce(int status, String code) throws IOException {
+        try (S3Stub stub = new S3Stub(-1, UnaryOperator.identity());
+                ObjectStore store = new S3Store(createAccess(stub), status == 503 ? Duration.ZERO : Duration.ofDays(1))) {
+            stub.refusals.addAll(Collections.nCopies(20, S3Stub.formatError(status, code)));
+            assertThatIOException()
+                    .isThrownBy(() -> store.writeFile("rows", ByteString.copyFrom(new byte[2 << 20])))
+                    .withMessageContaining(code);
+            assertThat(stub.refusals).hasSize(19);
+        }
+    }
+
+    @Test
+    void throttledKeysOfABatchAreDeletedAgain() throws IOException {
+        try (S3Stub stub = new S3Stub(-1, UnaryOperator.identity());
+                ObjectStore store = ObjectStore.open(createAccess(stub))) {
+            stub.objects.put("prefix/data/a", "a");
+            stub.refusals.add("");
+            stub.refusals.add(S3Stub.formatResponse(
+                    200, "<DeleteResult><Error><Key>prefix/data/a</Key><Code>SlowDown</Code></Error></DeleteResult>"));
+            store.deleteDirectory("data");
+            assertThat(stub.objects).isEmpty();
+        }
+    }
+
+    @Test
+    void listingContinuesAfterAPageOfOnlyDeleteMarkers() throws IOException {
+        try (S3Stub stub = new S3Stub(-1, UnaryOperator.identity());
+                ObjectStore store = ObjectStore.open(createAccess(stub))) {
+            stub.objects.put("prefix/data/b", "b");
+            stub.refusals.add(S3Stub.formatResponse(
+                    200,
+                    "<ListBucketResult><IsTruncated>true</IsTruncated>"
+                            + "<NextContinuationToken>prefix/data/a</NextContinuationToken></ListBucketResult>"));
+            assertThat(store.listFiles("data")).containsOnlyKeys("data/b");
+        }
+    }
+
+    private static RepositoryAccess createAccess(S3Stub stub) {
+        return RepositoryAccess.newBuilder()
+                .setLocation("s3://bucket/prefix")
+                .setS3Endpoint(stub.getEndpoint())
+                .setS3Region("us-east-1")
+                .setS3AccessKeyId("access")
+                .setS3SecretAccessKey("secret")
+                .build();
+    }
+
     /** Returns the number of requests. */
     private static int runCalls(int faultIndex, UnaryOperator<String> fault) throws IOException {
         try (S3Stub stub = new S3Stub(faultIndex, fault);
-                ObjectStore store = ObjectStore.open(RepositoryAccess.newBuilder()
-                        .setLocation("s3://bucket/prefix")
-                        .setS3Endpoint(stub.getEndpoint())
-                        .setS3Region("us-east-1")
-                        .setS3AccessKeyId("access")
-                        .setS3SecretAccessKey("secret")
-                        .build())) {
+                ObjectStore store = ObjectStore.open(createAccess(stub))) {
             store.createRoot();
             store.createFileIfAbsent("header", ByteString.copyFromUtf8("first"));
             store.createFileIfAbsent("header", ByteString.copyFromUtf8("second"));

@@ -1,5 +1,7 @@
 package io.shardfence.backup.store;
 
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.BufferedReader;
@@ -24,6 +26,9 @@ import java.util.stream.Collectors;
 final class S3Stub implements AutoCloseable {
     final NavigableMap<String, String> objects = new ConcurrentSkipListMap<>();
     final AtomicInteger requestCount = new AtomicInteger();
+
+    /** Each answers one request, which has no effect. The empty string lets a request pass. */
+    final Queue<String> refusals = new ConcurrentLinkedQueue<>();
 
     private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
     private final int faultIndex;
@@ -73,14 +78,18 @@ final class S3Stub implements AutoCloseable {
         for (String line = readLine(reader); !line.isEmpty(); line = readLine(reader)) {
             headers.put(line.split(": ", 2)[0], line.split(": ", 2)[1]);
         }
+        String refusal = refusals.poll();
         if (headers.containsKey("Expect")) {
+            if (refusal != null) {
+                return refusal;
+            }
             socket.getOutputStream().write("HTTP/1.1 100 Continue\r\n\r\n".getBytes(ISO_8859_1));
         }
         StringBuilder body = new StringBuilder();
         while (body.length() < Integer.parseInt(headers.getOrDefault("Content-Length", "0"))) {
             body.append((char) reader.read());
         }
-        return applyRequest(request[0], URI.create(request[1]), headers, body.toString());
+        return refusal != null && !refusal.isEmpty() ? refusal : applyRequest(request[0], URI.create(request[1]), headers, body.toString());
     }
 
     private static String readLine(BufferedReader reader) throws IOException {
