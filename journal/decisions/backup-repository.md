@@ -10,7 +10,7 @@ Uploading RocksDB's files would be cheaper for a full backup, but moves and comp
 an upload, and their keys name the shard. So a part is blocks of rows in position order. A reader finds for each chunk the part that held it in each
 layer, and merges. That makes moves irrelevant, and `export --key` took 1.1 s on 940 MiB, mostly the start of the JVM.
 
-The cost is that an incremental backup scans every row on the servers. An index of changed keys would cost each `SET` a second put.
+The cost was that an incremental backup scanned every row on the servers, until it [skipped old files](incremental-reads.md).
 
 A chain ends after 32 layers. Having a thirtieth of the shards upload in full each night would spread that load, but on 4 shards it adds 25% to one
 night, and moving chunks could dodge it for ever.

@@ -139,7 +139,7 @@ public final class SalvageCommand extends ClusterCommand {
     }
 
     private static boolean hasLoggedRollback(StatusReply status) {
-        return status.getIdleReason().equals(ClusterState.ROLLBACK_REASON);
+        return status.getRolledBack();
     }
 
     private static void requireSameMap(AdminClient admin, StatusReply status) {

@@ -31,6 +31,9 @@ final class PageBuilder implements QueryTask {
     public AdminReply.@Nullable Builder runStep() {
         AdminReply reply =
                 partReader.apply(cursor, Math.min(remainingCount, partSize)).build();
+        if (reply.hasError()) {
+            return reply.toBuilder();
+        }
         FieldDescriptor kind =
                 AdminReply.getDescriptor().findFieldByNumber(reply.getKindCase().getNumber());
         Message part = (Message) reply.getField(kind);

@@ -1,5 +1,7 @@
 package io.shardfence.coordinator.query;
 
+import io.shardfence.protocol.wire.JobState;
+import org.jspecify.annotations.Nullable;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.context.QueryTask;
 import io.shardfence.coordinator.context.WitnessProgress;
@@ -58,7 +60,7 @@ public record QueryHandler(LeaderContext context, StatusQueries status, JobQueri
             case HISTORY -> listHistory(request.getHistory());
             case MAP ->
                 () -> state.recovery.isUnfinished()
-                        ? reply.setError(Outcomes.createRetryable(ClusterState.ROLLBACK_REASON))
+                        ? createRollbackError()
                         : reply.setMap(listChunks(request.getMap()));
             case OUTCOME -> () -> findOutcome(request.getOutcome().getId());
             case AUDIT -> listRecords(request.getAudit(), this::listCommands);
@@ -81,15 +83,29 @@ public record QueryHandler(LeaderContext context, StatusQueries status, JobQueri
 
     private AdminReply.Builder findJob(String id) {
         Job job = context.state().findJob(id);
+        if (mayBeOutdated(job)) {
+            return createRollbackError();
+        }
         return job == null
                 ? createNotFound("job " + id + " does not exist")
                 : AdminReply.newBuilder().setJob(jobs.describeJob(job));
     }
 
+    /** The entries that a rollback has lost may have begun or ended the job. */
+    private boolean mayBeOutdated(@Nullable Job job) {
+        return context.state().isRolledBack() && (job == null || job.getState() == JobState.JOB_STATE_RUNNING);
+    }
+
+    private static AdminReply.Builder createRollbackError() {
+        return AdminReply.newBuilder().setError(Outcomes.createRetryable(ClusterState.ROLLBACK_REASON));
+    }
+
     private AdminReply.Builder findOutcome(String id) {
         AuditRecord record = context.state().findCommand(id);
         if (record == null) {
-            return createNotFound("no command with id " + id + " is recorded");
+            return context.state().isRolledBack()
+                    ? createRollbackError()
+                    : createNotFound("no command with id " + id + " is recorded");
         }
         WitnessProgress witnesses = context.getWitnesses();
         boolean awaitsWitnesses = WitnessProgress.needsWitnesses(record.getCommand(), record.getOutcome())
@@ -108,6 +124,9 @@ public record QueryHandler(LeaderContext context, StatusQueries status, JobQueri
 
     private AdminReply.Builder listJobs(String cursor, int limit) {
         List<Job> part = context.state().jobs.listJobs(getFirstIndex(cursor), limit);
+        if (part.stream().anyMatch(this::mayBeOutdated)) {
+            return createRollbackError();
+        }
         JobsReply.Builder reply = JobsReply.newBuilder()
                 .addAllJobs(part.stream().map(jobs::describeJob).toList());
         findNextCursor(cursor, part.size(), context.state().jobs.getCount()).ifPresent(reply::setNext);

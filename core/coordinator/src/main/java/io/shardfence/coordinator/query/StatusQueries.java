@@ -126,7 +126,7 @@ public record StatusQueries(
         state.getTopology().getNodesList().forEach(node -> addIfSlow(status, node));
 
         if (state.isRolledBack()) {
-            status.setIdleReason(ClusterState.ROLLBACK_REASON);
+            status.setRolledBack(true).setIdleReason(ClusterState.ROLLBACK_REASON);
         } else if (state.restores.isUnfinished()) {
             status.setIdleReason(Restores.UNFINISHED_REASON);
         } else if (status.getMovesInFlight() == 0 || status.getHoldsCount() > 0) {

@@ -1,5 +1,8 @@
 package io.shardfence.coordinator.leader;
 
+import io.shardfence.protocol.wire.OutcomeQuery;
+import io.shardfence.protocol.wire.PageQuery;
+import io.shardfence.protocol.wire.JobQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.coordinator.fixture.CoordinatorCluster;
@@ -56,6 +59,23 @@ class RollbackDetectorTest {
                         .getOutcome()
                         .getReason())
                 .isEqualTo(ClusterState.ROLLBACK_REASON);
+    }
+
+    @Test
+    void lostAbortIsNeitherUnknownNorIsItsJobRunning() {
+        cluster.runSuccessfully(Commands.createReshard("job", "0%..100%", List.of(1)));
+        Map<Integer, FakeDisk> oldDisks = cluster.copyDisks();
+        cluster.runSuccessfully(Commands.createAbort("abort", "job"));
+
+        cluster.restartCoordinators(oldDisks);
+        cluster.scheduler.runFor(10_000);
+
+        assertThat(List.of(
+                        AdminRequest.newBuilder().setJob(JobQuery.newBuilder().setJob("job")),
+                        AdminRequest.newBuilder().setJobs(PageQuery.getDefaultInstance()),
+                        AdminRequest.newBuilder().setOutcome(OutcomeQuery.newBuilder().setId("abort"))))
+                .map(request -> cluster.runRequest(request).getError().getReason())
+                .containsOnly(ClusterState.ROLLBACK_REASON);
     }
 
     /** Volume snapshots under a hold, with the coordinators' first. */

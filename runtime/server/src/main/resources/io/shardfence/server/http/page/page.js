@@ -77,7 +77,7 @@ async function fetchCluster() {
   const pendingStatus = fetchReply('status');
   const [status, { shards, nodes }, { moves }, { events }, jobs] = await Promise.all([
     pendingStatus, fetchReply('shards'), fetchReply('moves', { limit: PAGE_LIMIT }), fetchReply('timeline'),
-    pendingStatus.then(({ history_id: historyId }) => fetchRecentJobs(historyId))]);
+    pendingStatus.then((reply) => (reply.rolled_back ? [] : fetchRecentJobs(reply.history_id)))]);
   return { status, shards, nodes, moves, events, jobs };
 }
 
