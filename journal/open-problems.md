@@ -26,7 +26,6 @@ Figures are of 0.5.0, unless they name another version.
 | Volumes | Seen once under overload: reads were `UNAVAILABLE` [just after](decisions/check-0.7-volumes.md#unexplained) `restore --volumes` had exited 0. A power cut a second after a restore that one node missed needs the command again. |
 | Coordinators | A shard without a leader blocks `recover --coordinators`. A server that misses two recoveries must be emptied. Empty coordinators lose settings, outcomes, the audit log and known repositories. |
 | Coordinators | After a power cut, one broken link between two of three coordinators, or between two servers that share half of the witness shards, keeps the whole cluster from serving. If half of the witness shards are lost for good, no stop is OK. |
-| Coordinators | Until `recover --coordinators`, rolled-back ones show a lost abort's job as `running`, and a lost command as `not_found`. By reading, the new ones have no record of a shutdown token that the former history has used. |
 | Upgrades | No test fails if a change lacks its gate, and no metric shows versions. |
 | Backup | The first backup after an upgrade, a recreation or the loss of all coordinators cannot notice a mount that is missing on every machine. |
 | Scale | Topologies are sent whole, reports are not batched by server, each tick of the leader visits all shards, a health round probes all shards in one turn, and a coordinator's TLS handshakes have no limit. |

@@ -14,7 +14,6 @@ import io.shardfence.cli.support.CommandIds;
 import io.shardfence.cli.support.ExitCodes;
 import io.shardfence.cli.support.Text;
 import io.shardfence.config.DurableFiles;
-import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.httpapi.RowLineWriter;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.Restores;

@@ -15,6 +15,8 @@ import java.util.stream.Stream;
  * copy of the disk cannot use it again.
  */
 public final class ShutdownTokens {
+    private static final long HISTORY_MASK = 0xff_fffe;
+
     private final RandomGenerator random;
     private final Map<Long, TokenRedemption> redemptions = new TreeMap<>();
 
@@ -22,6 +24,8 @@ public final class ShutdownTokens {
     private final Set<Long> queriedTokens = new TreeSet<>();
 
     private final Set<Long> usedTokens = new TreeSet<>();
+    /** 0 if the tokens of any history count. */
+    private long requiredHistoryId;
 
     ShutdownTokens(RandomGenerator random) {
         this.random = random;
@@ -48,11 +52,15 @@ public final class ShutdownTokens {
         }
     }
 
-    /** Treats the tokens that await their reply as used, because their granting group has lost its record of them. */
-    public void refusePendingTokens() {
-        redemptions.replaceAll((token, redemption) -> redemption.hasGranted()
-                ? redemption
-                : redemption.toBuilder().setGranted(false).build());
+    /** Returns a server's token. It is odd, and contains a part of {@code historyId}. */
+    public static long createServerToken(long historyId, long randomBits) {
+        return (randomBits & ~HISTORY_MASK) | (historyId & HISTORY_MASK) | 1;
+    }
+
+    /** From now on, treats the tokens of all other histories as used, because their granting group has lost its record of them. */
+    public void requireHistory(long historyId) {
+        requiredHistoryId = historyId;
+        redemptions.replaceAll((token, redemption) -> refuseIfForeign(redemption));
     }
 
     /** Returns whether a start is known to have used a peer's {@code token}, and otherwise asks. A cancellation is no use. */
@@ -68,16 +76,16 @@ public final class ShutdownTokens {
         if (token != 0 && !redemptions.containsKey(token)) {
             redemptions.put(
                     token,
-                    TokenRedemption.newBuilder()
+                    refuseIfForeign(TokenRedemption.newBuilder()
                             .setToken(token)
                             .setStartId(random.nextLong())
-                            .build());
+                            .build()));
         }
     }
 
     /** Redeems a peer's {@code token}, and returns whether no start can use it any more. All cancellations share one start id. */
     boolean cancelToken(long token) {
-        redemptions.putIfAbsent(token, createCancellation(token).build());
+        redemptions.putIfAbsent(token, refuseIfForeign(createCancellation(token).build()));
         return getStatus(token) == DiskStatus.DISK_STATUS_TOKEN_GRANTED;
     }
 
@@ -89,6 +97,13 @@ public final class ShutdownTokens {
             return DiskStatus.DISK_STATUS_TOKEN_PENDING;
         }
         return redemption.getGranted() ? DiskStatus.DISK_STATUS_TOKEN_GRANTED : DiskStatus.DISK_STATUS_TOKEN_USED;
+    }
+
+    private TokenRedemption refuseIfForeign(TokenRedemption redemption) {
+        boolean isForeign = requiredHistoryId != 0 && ((redemption.getToken() ^ requiredHistoryId) & HISTORY_MASK) != 0;
+        return isForeign && !redemption.hasGranted()
+                ? redemption.toBuilder().setGranted(false).build()
+                : redemption;
     }
 
     private static TokenRedemption.Builder createCancellation(long token) {

@@ -47,6 +47,7 @@ final class RecoveryResponder {
         this.verification = verification;
         this.tokens = tokens;
         lastLeaderTimeMs = server.getNowMs();
+        voidEarlierTokens(history.getHistory());
     }
 
     void onLeaderHeartbeat(int coordinator) {
@@ -68,8 +69,7 @@ final class RecoveryResponder {
         }
         if (child.getWindowId() == 0) {
             LOG.warn("following the recovered coordinators: history={}", Histories.formatId(child.getId()));
-            // The record of the tokens that were used is lost with the coordinators.
-            tokens.refusePendingTokens();
+            voidEarlierTokens(child);
             history.adoptChild(child);
         } else if (status.getVerified() && history.isVerified()) {
             LOG.warn(
@@ -89,6 +89,13 @@ final class RecoveryResponder {
             if (shard != null) {
                 shard.onHistoryFence(peer, message.getFence());
             }
+        }
+    }
+
+    /** The record of the tokens that were used is lost with the coordinators. A token can outlive the start that follows the new ones. */
+    private void voidEarlierTokens(ClusterHistory current) {
+        if (current.getParentId() != 0 && current.getWindowId() == 0) {
+            tokens.requireHistory(current.getId());
         }
     }
 

@@ -45,6 +45,7 @@ import io.shardfence.protocol.wire.Topology;
 import io.shardfence.raft.RaftHost;
 import io.shardfence.raft.RaftOptions;
 import io.shardfence.raft.Replica;
+import io.shardfence.raft.ShutdownTokens;
 import io.shardfence.raft.StateMachine;
 import io.shardfence.raft.volume.MarkerKeeper;
 import io.shardfence.shard.state.ShardRules;
@@ -170,7 +171,10 @@ public final class ServerNode implements Endpoint {
         if (!markerKeeper.isParked()
                 && CoordinatorTokens.canGrantTokens(
                         Topologies.listCoordinators(getTopology()).size())) {
-            raftHost.sealReplicas(onDurable);
+            raftHost.sealReplicas(
+                    ShutdownTokens.createServerToken(
+                            history.getId(), server.env().random().nextLong()),
+                    onDurable);
         } else {
             onDurable.run();
         }

@@ -1,11 +1,11 @@
 package io.shardfence.simulator;
 
-import io.shardfence.simulator.cluster.RuleSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.fakes.FakeDisk;
 import io.shardfence.raft.RaftOptions;
 import io.shardfence.simulator.cluster.ClusterShape;
+import io.shardfence.simulator.cluster.RuleSet;
 import io.shardfence.simulator.cluster.SimulatedCluster;
 import io.shardfence.simulator.cluster.SimulatedNode;
 import io.shardfence.simulator.fault.NodeFaults;
@@ -43,7 +43,8 @@ class TokenAfterRecoveryTest {
         for (SimulatedNode server : List.of(rolledBack, lagging)) {
             server.start();
             // The new history is durable at once, and the log erases the token only later.
-            script.getSimulation().waitUntil("the server follows", () -> server.getHistory().getId() == historyId);
+            script.getSimulation()
+                    .waitUntil("the server follows", () -> server.getHistory().getId() == historyId);
             server.getProcess().crash();
         }
         rolledBack.start();

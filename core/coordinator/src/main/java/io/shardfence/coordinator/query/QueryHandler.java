@@ -1,7 +1,5 @@
 package io.shardfence.coordinator.query;
 
-import io.shardfence.protocol.wire.JobState;
-import org.jspecify.annotations.Nullable;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.context.QueryTask;
 import io.shardfence.coordinator.context.WitnessProgress;
@@ -18,6 +16,7 @@ import io.shardfence.protocol.wire.AuditRecord;
 import io.shardfence.protocol.wire.AuditReply;
 import io.shardfence.protocol.wire.HistoryQuery;
 import io.shardfence.protocol.wire.Job;
+import io.shardfence.protocol.wire.JobState;
 import io.shardfence.protocol.wire.JobsReply;
 import io.shardfence.protocol.wire.MapQuery;
 import io.shardfence.protocol.wire.MapReply;
@@ -28,6 +27,7 @@ import io.shardfence.protocol.wire.TimelineReply;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Answers queries from the applied state, once a quorum has confirmed that it is current. */
 public record QueryHandler(LeaderContext context, StatusQueries status, JobQueries jobs, ShardLoads loads) {

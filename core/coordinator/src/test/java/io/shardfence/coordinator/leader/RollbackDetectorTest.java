@@ -1,8 +1,5 @@
 package io.shardfence.coordinator.leader;
 
-import io.shardfence.protocol.wire.OutcomeQuery;
-import io.shardfence.protocol.wire.PageQuery;
-import io.shardfence.protocol.wire.JobQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.coordinator.fixture.CoordinatorCluster;
@@ -17,9 +14,12 @@ import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.ClusterSpec;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.Directive;
+import io.shardfence.protocol.wire.JobQuery;
 import io.shardfence.protocol.wire.LegacyPlacement;
 import io.shardfence.protocol.wire.NodeRole;
+import io.shardfence.protocol.wire.OutcomeQuery;
 import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.PageQuery;
 import io.shardfence.protocol.wire.RecordBackupCommand;
 import io.shardfence.protocol.wire.Settings;
 import io.shardfence.protocol.wire.StartCommand;
@@ -73,7 +73,8 @@ class RollbackDetectorTest {
         assertThat(List.of(
                         AdminRequest.newBuilder().setJob(JobQuery.newBuilder().setJob("job")),
                         AdminRequest.newBuilder().setJobs(PageQuery.getDefaultInstance()),
-                        AdminRequest.newBuilder().setOutcome(OutcomeQuery.newBuilder().setId("abort"))))
+                        AdminRequest.newBuilder()
+                                .setOutcome(OutcomeQuery.newBuilder().setId("abort"))))
                 .map(request -> cluster.runRequest(request).getError().getReason())
                 .containsOnly(ClusterState.ROLLBACK_REASON);
     }

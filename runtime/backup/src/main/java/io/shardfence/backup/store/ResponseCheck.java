@@ -1,6 +1,5 @@
 package io.shardfence.backup.store;
 
-import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -10,6 +9,7 @@ import software.amazon.awssdk.core.interceptor.Context;
 import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
 import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
 import software.amazon.awssdk.http.SdkHttpResponse;
+import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 
@@ -59,7 +59,8 @@ final class ResponseCheck implements ExecutionInterceptor {
         if (context.response() instanceof DeleteObjectsResponse batch
                 && !batch.errors().isEmpty()
                 && batch.errors().stream().allMatch(error -> S3Retries.isTransientCode(String.valueOf(error.code())))) {
-            throw RetryableException.create("some keys were not deleted: " + batch.errors().get(0));
+            throw RetryableException.create(
+                    "some keys were not deleted: " + batch.errors().get(0));
         }
     }
 }

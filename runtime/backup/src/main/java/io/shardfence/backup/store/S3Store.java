@@ -1,16 +1,14 @@
 package io.shardfence.backup.store;
 
-import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
-import java.time.Duration;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.wire.RepositoryAccess;
 import java.io.IOException;
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import javax.xml.stream.XMLStreamException;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
@@ -24,6 +22,7 @@ import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.BucketAlreadyOwnedByYouException;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
@@ -52,7 +51,8 @@ final class S3Store implements ObjectStore {
                 .region(Region.of(access.getS3Region()))
                 // Many S3 servers refuse the SDK's trailing checksums, and all check Content-MD5.
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
-                // HttpURLConnection drops the error document of a refusal that precedes the body, and repeats the request at once.
+                // HttpURLConnection drops the error document of a refusal that precedes the body, and repeats the
+                // request at once.
                 .serviceConfiguration(configuration -> configuration.expectContinueEnabled(false))
                 .addPlugin(LegacyMd5Plugin.create())
                 .overrideConfiguration(overrides -> overrides
@@ -77,7 +77,8 @@ final class S3Store implements ObjectStore {
     public void createRoot() throws IOException {
         try {
             try {
-                retries.sendRequest(() -> client.listObjectsV2(request -> request.bucket(bucket).prefix(prefix).maxKeys(1)));
+                retries.sendRequest(() -> client.listObjectsV2(
+                        request -> request.bucket(bucket).prefix(prefix).maxKeys(1)));
             } catch (NoSuchBucketException e) {
                 retries.sendRequest(() -> client.createBucket(request -> request.bucket(bucket)));
             }
@@ -158,7 +159,8 @@ final class S3Store implements ObjectStore {
     @Override
     public void deleteFile(String name) throws IOException {
         try {
-            retries.sendRequest(() -> client.deleteObject(request -> request.bucket(bucket).key(prefix + name)));
+            retries.sendRequest(
+                    () -> client.deleteObject(request -> request.bucket(bucket).key(prefix + name)));
         } catch (SdkException e) {
             throw createFailure("delete", name, e);
         }
@@ -224,11 +226,14 @@ final class S3Store implements ObjectStore {
 
     private IOException createFailure(String action, String name, SdkException cause) {
         return new IOException(
-                "cannot " + action + " " + S3_SCHEME + bucket + "/" + prefix + name + ": " + describeFailure(cause), cause);
+                "cannot " + action + " " + S3_SCHEME + bucket + "/" + prefix + name + ": " + describeFailure(cause),
+                cause);
     }
 
     private static String describeFailure(SdkException failure) {
-        String code = failure instanceof S3Exception refusal ? refusal.awsErrorDetails().errorCode() : null;
+        String code = failure instanceof S3Exception refusal
+                ? refusal.awsErrorDetails().errorCode()
+                : null;
         return (code == null ? "" : code + ": ") + failure.getMessage();
     }
 }

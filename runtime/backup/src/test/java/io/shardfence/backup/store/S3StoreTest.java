@@ -1,22 +1,22 @@
 package io.shardfence.backup.store;
 
-import static org.assertj.core.api.Assertions.assertThatIOException;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.Collections;
-import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.api.backup.ParallelTasks;
 import io.shardfence.protocol.wire.RepositoryAccess;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Alters the response to each request of each call in turn. The request has taken effect, so a retry repeats it. */
@@ -79,7 +79,8 @@ class S3StoreTest {
     @CsvSource({"503, SlowDown", "403, AccessDenied", "400, ExpiredToken"})
     void refusalOfALargeFileNamesItsCodeAndIsSentOnce(int status, String code) throws IOException {
         try (S3Stub stub = new S3Stub(-1, UnaryOperator.identity());
-                ObjectStore store = new S3Store(createAccess(stub), status == 503 ? Duration.ZERO : Duration.ofDays(1))) {
+                ObjectStore store =
+                        new S3Store(createAccess(stub), status == 503 ? Duration.ZERO : Duration.ofDays(1))) {
             stub.refusals.addAll(Collections.nCopies(20, S3Stub.formatError(status, code)));
             assertThatIOException()
                     .isThrownBy(() -> store.writeFile("rows", ByteString.copyFrom(new byte[2 << 20])))

@@ -1,7 +1,5 @@
 package io.shardfence.backup.store;
 
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.BufferedReader;
@@ -15,7 +13,9 @@ import java.net.URLDecoder;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Queue;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
@@ -89,7 +89,9 @@ final class S3Stub implements AutoCloseable {
         while (body.length() < Integer.parseInt(headers.getOrDefault("Content-Length", "0"))) {
             body.append((char) reader.read());
         }
-        return refusal != null && !refusal.isEmpty() ? refusal : applyRequest(request[0], URI.create(request[1]), headers, body.toString());
+        return refusal != null && !refusal.isEmpty()
+                ? refusal
+                : applyRequest(request[0], URI.create(request[1]), headers, body.toString());
     }
 
     private static String readLine(BufferedReader reader) throws IOException {
