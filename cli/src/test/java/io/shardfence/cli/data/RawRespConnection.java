@@ -2,10 +2,10 @@ package io.shardfence.cli.data;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.shardfence.api.local.Ports;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +23,7 @@ final class RawRespConnection implements AutoCloseable {
     }
 
     RawRespConnection(int port) throws IOException {
-        socket = new Socket(Ports.LOOPBACK_HOST, port);
+        socket = new Socket(InetAddress.getLoopbackAddress(), port);
         input = new BufferedReader(new InputStreamReader(socket.getInputStream(), ISO_8859_1));
     }
 

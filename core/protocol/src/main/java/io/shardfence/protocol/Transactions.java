@@ -11,6 +11,7 @@ import io.shardfence.protocol.wire.Transaction;
 import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -118,6 +119,19 @@ public final class Transactions {
                         .map(Step::getKey)
                         .distinct()
                         .count();
+    }
+
+    /** Returns whether a step may store a row that no later step deletes. */
+    public static boolean mayLeaveNewRow(Transaction transaction) {
+        Set<ByteString> storedKeys = new LinkedHashSet<>();
+        for (Step step : transaction.getStepsList()) {
+            if (step.getKind() != OperationKind.OPERATION_KIND_DELETE && Steps.isWrite(step)) {
+                storedKeys.add(step.getKey());
+            } else if (step.getKind() == OperationKind.OPERATION_KIND_DELETE && !step.hasExpectedValue()) {
+                storedKeys.remove(step.getKey());
+            }
+        }
+        return !storedKeys.isEmpty();
     }
 
     /** Returns the distinct keys that a step may change. */

@@ -3,7 +3,6 @@ package io.shardfence.shard;
 import io.shardfence.protocol.Disputes;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.RowChecksums;
-import io.shardfence.protocol.Steps;
 import io.shardfence.protocol.Transactions;
 import io.shardfence.protocol.UnknownFields;
 import io.shardfence.protocol.env.DeferredTask;
@@ -194,8 +193,7 @@ final class OperationHandler {
 
     private static boolean mayAddRow(Operation write) {
         return Transactions.isTransaction(write.getKind())
-                ? Transactions.decodeTransaction(write).getStepsList().stream()
-                        .anyMatch(step -> Steps.isWrite(step) && step.getKind() != OperationKind.OPERATION_KIND_DELETE)
+                ? Transactions.mayLeaveNewRow(Transactions.decodeTransaction(write))
                 : write.getKind() != OperationKind.OPERATION_KIND_DELETE;
     }
 

@@ -195,6 +195,22 @@ class TagCommandsTest {
         assertThat(connection.runCommand("DBSIZE")).startsWith("-UNAVAILABLE");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"INFO", "DBSIZE", "RANGE {t} {t}9 WITHVALUES", "MGET {t}0 {t}1 {t}2 {t}3 {t}4", "WATCH {t}0 {t}1"
+            })
+    void closeDuringACommandFreesItsMemory(String command) {
+        storeLargeRows(5);
+        connection.sendBytes(command + "\n");
+        connection.channel.runPendingTasks();
+        assertThat(connection.keyspace.getPendingCount()).isPositive();
+
+        var unused = connection.channel.close();
+        connection.readReplies();
+
+        assertThat(connection.budget.getUsedBytes()).isZero();
+    }
+
     /** Returns an MGET of the rows. */
     private String[] storeLargeRows(int rowCount) {
         List<String> command = new ArrayList<>(List.of("MGET"));
