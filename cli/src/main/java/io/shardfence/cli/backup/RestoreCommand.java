@@ -5,9 +5,12 @@ import io.shardfence.api.backup.BackupSet;
 import io.shardfence.api.backup.Restore;
 import io.shardfence.api.backup.UnfinishedRestore;
 import io.shardfence.api.data.ShardfenceClient;
+import io.shardfence.backup.job.LoadJobs;
 import io.shardfence.backup.job.RepositoryRestore;
 import io.shardfence.backup.job.RestorePins;
+import io.shardfence.backup.job.SnapshotRestore;
 import io.shardfence.backup.repository.Repository;
+import io.shardfence.cli.job.JobWatcher;
 import io.shardfence.cli.support.ChangeCommand;
 import io.shardfence.cli.support.ExitCodes;
 import io.shardfence.cli.support.OutcomeText;
@@ -64,6 +67,9 @@ public final class RestoreCommand extends ChangeCommand {
     private VolumeRestoreOptions volumeOptions;
 
     @Mixin
+    private TemporaryDirectoryOption temporaryDirectory;
+
+    @Mixin
     private StopIdOption stopIdOption;
 
     @Mixin
@@ -112,10 +118,9 @@ public final class RestoreCommand extends ChangeCommand {
     }
 
     private int discardRestore(AdminClient admin) throws IOException, InterruptedException {
-        try (Repository repository = repositoryOptions.isPresent() ? repositoryOptions.openRepository() : null;
-                ShardfenceClient client = ShardfenceClient.connect(getClusterFile(), getTimeout())) {
+        try (Repository repository = repositoryOptions.isPresent() ? repositoryOptions.openRepository() : null) {
             RestorePins pins = repository == null ? null : new RestorePins(admin, repository, this::printNotice);
-            CommandReply reply = UnfinishedRestore.discardRestore(admin, client, getId("discard"));
+            CommandReply reply = UnfinishedRestore.discardRestore(admin, getId("discard"));
             if (pins != null && ExitCodes.getExitCode(reply) == ExitCodes.OK) {
                 pins.deleteUnneededPins();
             }
@@ -128,8 +133,9 @@ public final class RestoreCommand extends ChangeCommand {
         BackupSet backup = stopIdOption.verifyDirectory(source);
         printNotice(BackupReports.formatSummary("verified", source, backup));
         Restore.Result result;
-        try (ShardfenceClient client = ShardfenceClient.connect(getClusterFile(), getTimeout())) {
-            result = Restore.restoreBackup(admin, client, backup, getId("restore"));
+        try (SnapshotRestore snapshots = new SnapshotRestore(backup, createJobs(admin), temporaryDirectory.getPath());
+                ShardfenceClient client = ShardfenceClient.connect(getClusterFile(), getTimeout())) {
+            result = Restore.restoreBackup(admin, client, snapshots, getId("restore"));
         }
         return reportResult(
                 result,
@@ -141,7 +147,7 @@ public final class RestoreCommand extends ChangeCommand {
         try (Repository repository = Repository.open(repositoryOptions.createAllowedAccess(getClusterFile()))) {
             BackupManifest manifest = repositoryOptions.readManifestForRestore(repository);
             RepositoryRestore source =
-                    new RepositoryRestore(admin, repository, manifest, getTimeout(), unpinned, this::printNotice);
+                    new RepositoryRestore(createJobs(admin), repository, manifest, unpinned, this::printNotice);
             printNotice("found every file of " + BackupReports.formatBackup(manifest));
             Restore.Result result;
             try (ShardfenceClient client = ShardfenceClient.connect(getClusterFile(), getTimeout())) {
@@ -157,6 +163,10 @@ public final class RestoreCommand extends ChangeCommand {
                     verb -> verb + " " + BackupReports.formatBackup(manifest) + ": "
                             + BackupReports.formatCounts(source.getCounter()));
         }
+    }
+
+    private LoadJobs createJobs(AdminClient admin) {
+        return new LoadJobs(admin, getTimeout(), new JobWatcher(admin, getErr())::awaitResult);
     }
 
     private int reportResult(Restore.Result result, Map<String, Object> tree, UnaryOperator<String> formatWithVerb) {

@@ -1,6 +1,7 @@
 package io.shardfence.cli.local;
 
 import io.shardfence.backup.job.ServerWorkers;
+import io.shardfence.backup.load.SourceReaders;
 import io.shardfence.cli.support.CliCommand;
 import io.shardfence.cli.support.ClusterOption;
 import io.shardfence.config.ClusterFile;
@@ -38,7 +39,8 @@ public abstract class RunNodeCommand extends CliCommand {
                 name,
                 bootstrap,
                 onFormed,
-                (logicExecutor, topologySupplier) -> new ServerWorkers(file, logicExecutor, topologySupplier));
+                logicExecutor -> new NodeProcess.Workers(
+                        new ServerWorkers(file, logicExecutor), new SourceReaders(file, logicExecutor)));
         throw new IllegalStateException("the node returned instead of ending the process");
     }
 

@@ -7,13 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.shardfence.api.backup.BackupCut;
-import io.shardfence.api.backup.BackupSet;
 import io.shardfence.api.backup.Restore;
 import io.shardfence.api.backup.RestoreSource;
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.api.local.LocalCluster;
 import io.shardfence.api.local.LocalClusterOptions;
 import io.shardfence.backup.job.RepositoryBackup;
+import io.shardfence.backup.job.SnapshotRestore;
 import io.shardfence.backup.repository.Catalog;
 import io.shardfence.backup.repository.Repository;
 import io.shardfence.cli.fixture.TestCluster;
@@ -24,14 +24,12 @@ import io.shardfence.protocol.wire.RepositoryAccess;
 import io.shardfence.protocol.wire.ShardCut;
 import io.shardfence.protocol.wire.StatusReply;
 import java.io.IOException;
-import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
@@ -248,20 +246,22 @@ class BackupAfterRollbackTest {
         TestRows.writeRows(cluster, Map.of("added", "saved"));
         Path output = directory.resolve("snapshots");
         cluster.runJson(0, "backup", "--output", output.toString());
-        BackupSet backup = BackupSet.verifyDirectory(output);
         restoreVolumes(nodes);
 
-        RestoreSource interrupted = replaceLoad(backup, () -> {
-            throw new IllegalStateException("interrupted");
-        });
-        RestoreSource outliving = replaceLoad(backup, () -> {
-            restoreVolumes(nodes);
-            assertThatThrownBy(() -> restoreBackup(interrupted)).hasMessage("interrupted");
-            return null;
-        });
+        try (SnapshotRestore backup = RestoreSources.openSnapshots(RestoreSources.createJobs(cluster), output)) {
+            RestoreSource interrupted = RestoreSources.runBeforeLoad(backup, () -> {
+                throw new IllegalStateException("interrupted");
+            });
+            RestoreSource outliving = RestoreSources.runBeforeLoad(backup, () -> {
+                restoreVolumes(nodes);
+                assertThatThrownBy(() -> RestoreSources.restoreBackup(cluster, interrupted))
+                        .hasMessage("interrupted");
+            });
 
-        assertThatThrownBy(() -> restoreBackup(outliving)).hasMessageStartingWith("retryable: ");
-        assertThat(restoreBackup(backup)).isEqualTo(Restore.Result.RESUMED);
+            assertThatThrownBy(() -> RestoreSources.restoreBackup(cluster, outliving))
+                    .hasMessageStartingWith("retryable: ");
+            assertThat(RestoreSources.restoreBackup(cluster, backup)).isEqualTo(Restore.Result.RESUMED);
+        }
         assertThat(TestRows.readRows(cluster)).isEqualTo(Map.of("added", "saved"));
     }
 
@@ -367,20 +367,6 @@ class BackupAfterRollbackTest {
         assertThat(cluster.getAdmin().getStatus().hasLastBackup()).isFalse();
         assertThat(runBackup().get("incremental").asBoolean()).isFalse();
         assertBackupEqualsCluster();
-    }
-
-    private static RestoreSource replaceLoad(BackupSet backup, Callable<?> load) {
-        return (RestoreSource) Proxy.newProxyInstance(
-                RestoreSource.class.getClassLoader(),
-                new Class<?>[] {RestoreSource.class},
-                (proxy, method, arguments) ->
-                        method.getName().equals("loadRows") ? load.call() : method.invoke(backup, arguments));
-    }
-
-    private Restore.Result restoreBackup(RestoreSource backup) throws IOException, InterruptedException {
-        try (ShardfenceClient client = TestRows.connectClient(cluster)) {
-            return Restore.restoreBackup(cluster.getAdmin(), client, backup);
-        }
     }
 
     private StatusReply takeCut(BackupCut cut) throws InterruptedException {

@@ -8,11 +8,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.shardfence.api.backup.Backup;
 import io.shardfence.api.backup.BackupCut;
 import io.shardfence.api.backup.BackupSet;
-import io.shardfence.api.backup.Restore;
+import io.shardfence.api.backup.RestoreSource;
 import io.shardfence.api.data.KeyPage;
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.api.local.LocalCluster;
 import io.shardfence.api.local.LocalClusterOptions;
+import io.shardfence.backup.job.SnapshotRestore;
 import io.shardfence.cli.fixture.Cli;
 import io.shardfence.cli.fixture.TestCluster;
 import io.shardfence.config.NodeEntry;
@@ -68,14 +69,13 @@ class BackupRestoreTest {
         assertThat(SOURCE.runJson(3, "restore", directory.toString()).toString())
                 .contains("not empty");
 
-        BackupSet backup = BackupSet.verifyDirectory(directory);
-        Path file = directory.resolve("shard-3.snapshot");
-        Path hidden = Files.move(file, directory.resolve("hidden"));
-        try (ShardfenceClient client = TestRows.connectClient(TARGET)) {
-            assertThatThrownBy(() -> Restore.restoreBackup(TARGET.getAdmin(), client, backup))
+        try (SnapshotRestore backup = RestoreSources.openSnapshots(RestoreSources.createJobs(TARGET), directory)) {
+            RestoreSource interrupted = RestoreSources.runBeforeLoad(backup, () -> {
+                throw new IOException("interrupted");
+            });
+            assertThatThrownBy(() -> RestoreSources.restoreBackup(TARGET, interrupted))
                     .isInstanceOf(IOException.class);
         }
-        Files.move(hidden, file);
         TARGET.getLocalCluster().killNodes();
         LocalCluster.startCluster(TARGET.getDirectory(), LocalClusterOptions.DEFAULT);
         expectUnfinishedRestore();

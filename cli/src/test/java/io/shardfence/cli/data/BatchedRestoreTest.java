@@ -5,20 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.api.local.LocalClusterOptions;
-import io.shardfence.cli.fixture.Cli;
-import io.shardfence.cli.fixture.FaultyDisk;
 import io.shardfence.cli.fixture.TestCluster;
 import io.shardfence.client.DataResult;
 import io.shardfence.protocol.Limits;
-import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.RowList;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -52,42 +46,9 @@ class BatchedRestoreTest {
             assertThat(client.execute(OperationKind.OPERATION_KIND_REPLACE, ByteString.EMPTY, batch)
                             .join()
                             .status())
-                    .as("a batch outside a restore")
+                    .as("a batch of release 0.6.2")
                     .isEqualTo(DataResult.Status.INVALID);
         }
-        assertThat(TestRows.readRows(target)).isEqualTo(rows);
-    }
-
-    /** The second run compares each loaded row, which is more than the client may queue for so slow a server. */
-    @Test
-    void killedRestoreResumesOnAServerThatCannotKeepUp(@TempDir Path directory) throws Exception {
-        Map<String, String> rows = IntStream.range(0, 30_000)
-                .boxed()
-                .collect(Collectors.toMap(index -> "key" + index, index -> "value".repeat(4)));
-        TestRows.writeRows(source, rows);
-        source.runJson(0, "backup", "--output", directory.toString());
-        FaultyDisk disk = new FaultyDisk(target);
-        target.killNode("server-1");
-        disk.startNodes().expectExitCode(0);
-        disk.hangLargeSyncs();
-        Process restore = new ProcessBuilder(
-                        Cli.writeExecutable(target.getDirectory().resolve("bin"))
-                                .toString(),
-                        "restore",
-                        directory.toString(),
-                        "--cluster",
-                        target.getLocalCluster().getClusterFilePath().toString())
-                .start();
-        TestCluster.waitUntil(
-                "rows are in the log",
-                () -> Files.size(target.findLargestFile("server-1", "log", ".log")) > FaultyDisk.MAX_SYNCED_FILE_BYTES);
-        restore.destroyForcibly().waitFor();
-        assertThat(Restores.isUnfinished(target.getAdmin().getStatus().getRestore()))
-                .isTrue();
-        disk.slowSyncs();
-
-        target.runJson(0, "restore", directory.toString());
-
         assertThat(TestRows.readRows(target)).isEqualTo(rows);
     }
 

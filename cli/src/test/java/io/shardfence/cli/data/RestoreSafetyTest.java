@@ -6,13 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
-import io.shardfence.api.backup.BackupSet;
 import io.shardfence.api.backup.Failures;
-import io.shardfence.api.backup.Restore;
 import io.shardfence.api.backup.RestoreSource;
 import io.shardfence.api.data.KeyPage;
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.api.local.LocalClusterOptions;
+import io.shardfence.backup.job.SnapshotRestore;
 import io.shardfence.cli.fixture.Cli;
 import io.shardfence.cli.fixture.CliResult;
 import io.shardfence.cli.fixture.TestCluster;
@@ -23,7 +22,6 @@ import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.RestoreRecord;
 import io.shardfence.protocol.wire.RestoreStage;
-import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -197,20 +195,13 @@ class RestoreSafetyTest {
     }
 
     @Test
-    void refusedFinishIsRetryable(@TempDir Path directory) throws Exception {
+    void refusedLoadIsRetryable(@TempDir Path directory) throws Exception {
         CLUSTER.runJson(0, "backup", "--output", directory.toString());
-        BackupSet backup = BackupSet.verifyDirectory(directory);
-        RestoreSource overtaken = (RestoreSource) Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {RestoreSource.class}, (proxy, method, arguments) -> {
-                    Object result = method.invoke(backup, arguments);
-                    if (method.getName().equals("loadRows")) {
-                        CLUSTER.runJson(0, "restore", "--discard");
-                    }
-                    return result;
-                });
+        try (SnapshotRestore backup = RestoreSources.openSnapshots(RestoreSources.createJobs(CLUSTER), directory)) {
+            RestoreSource overtaken =
+                    RestoreSources.runBeforeLoad(backup, () -> CLUSTER.runJson(0, "restore", "--discard"));
 
-        try (ShardfenceClient client = TestRows.connectClient(CLUSTER)) {
-            assertThatThrownBy(() -> Restore.restoreBackup(CLUSTER.getAdmin(), client, overtaken))
+            assertThatThrownBy(() -> RestoreSources.restoreBackup(CLUSTER, overtaken))
                     .hasMessageStartingWith("retryable: ");
         }
     }

@@ -3,12 +3,11 @@ package io.shardfence.cli.data;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.shardfence.api.backup.BackupSet;
-import io.shardfence.api.backup.Restore;
 import io.shardfence.api.backup.RestoreSource;
-import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.api.local.LocalClusterOptions;
+import io.shardfence.backup.job.LoadJobs;
 import io.shardfence.backup.job.RepositoryRestore;
+import io.shardfence.backup.job.SnapshotRestore;
 import io.shardfence.backup.repository.Catalog;
 import io.shardfence.backup.repository.Repository;
 import io.shardfence.cli.fixture.DiskCopies;
@@ -16,11 +15,8 @@ import io.shardfence.cli.fixture.TestCluster;
 import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.wire.RepositoryAccess;
 import java.io.IOException;
-import java.lang.reflect.Proxy;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -41,10 +37,6 @@ class RollbackDuringRestoreTest {
 
     private DiskCopies disks;
 
-    private interface CallListener {
-        void onCall(String methodName) throws IOException;
-    }
-
     @BeforeEach
     void writeRows() throws IOException {
         disks = new DiskCopies(cluster, directory.resolve("disks"));
@@ -53,7 +45,23 @@ class RollbackDuringRestoreTest {
     }
 
     @Test
-    void restoreOfARepositoryFailsIfOneShardLosesLoadedRows() throws Exception {
+    void shardThatLosesItsLoadedRowsLoadsThemAgainBeforeTheRestoreEnds() throws Exception {
+        String location = directory.resolve("repository").toString();
+        cluster.runJson(0, "backup", "--repository", location);
+        disks.restoreDisks();
+
+        try (Repository repository = Repository.open(
+                RepositoryAccess.newBuilder().setLocation(location).build())) {
+            LoadJobs jobs = createJobs(() -> disks.restoreDisk("server-2"));
+            runRestore(new RepositoryRestore(
+                    jobs, repository, new Catalog(repository).readManifest(null), false, notice -> {}));
+        }
+
+        assertThat(TestRows.readRows(cluster)).isEqualTo(ROWS);
+    }
+
+    @Test
+    void restoreFailsIfEveryNodeIsRolledBack() throws Exception {
         String location = directory.resolve("repository").toString();
         cluster.runJson(0, "backup", "--repository", location);
         disks.restoreDisks();
@@ -61,76 +69,49 @@ class RollbackDuringRestoreTest {
         try (Repository repository = Repository.open(
                 RepositoryAccess.newBuilder().setLocation(location).build())) {
             RestoreSource source = new RepositoryRestore(
-                    cluster.getAdmin(),
+                    createJobs(disks::restoreDisks),
                     repository,
                     new Catalog(repository).readManifest(null),
-                    Duration.ofMinutes(1),
                     false,
                     notice -> {});
-            assertThatThrownBy(() -> runRestore(source, methodName -> {
-                        if (methodName.equals("loadRows")) {
-                            disks.restoreDisk("server-2");
-                        }
-                    }))
-                    .hasMessageStartingWith("retryable: ")
-                    .hasMessageContaining("no longer contains an entry");
+            assertThatThrownBy(() -> runRestore(source)).hasMessageStartingWith("retryable: ");
         }
         assertResumes("--repository=" + location);
     }
 
     @Test
-    void restoreOfSnapshotFilesFailsIfEveryNodeIsRolledBack() throws Exception {
-        BackupSet source = createSnapshotFiles();
-
-        assertThatThrownBy(() -> runRestore(source, methodName -> {
-                    if (methodName.equals("loadRows")) {
-                        disks.restoreDisks();
-                    }
-                }))
-                .hasMessageStartingWith("retryable: ")
-                .hasMessageContaining("no longer contains an entry");
-        assertResumes(source.getLocation());
-    }
-
-    @Test
-    void finishIsRefusedIfEveryNodeIsRolledBackAfterTheEntryCheck() throws Exception {
-        BackupSet source = createSnapshotFiles();
-        AtomicBoolean isLoaded = new AtomicBoolean();
-
-        assertThatThrownBy(() -> runRestore(source, methodName -> {
-                    if (methodName.equals("loadRows")) {
-                        isLoaded.set(true);
-                    } else if (isLoaded.get() && methodName.equals("getDigest")) {
-                        // The restore is building its finish command.
-                        disks.restoreDisks();
-                    }
-                }))
-                .hasMessageStartingWith("retryable: ")
-                .hasMessageContaining("another command has begun, resumed or ended a restore");
-        assertResumes(source.getLocation());
-    }
-
-    private BackupSet createSnapshotFiles() throws IOException, InterruptedException {
+    void restoreOfSnapshotFilesFailsIfEveryNodeIsRolledBackAfterItsCommit() throws Exception {
         Path snapshots = directory.resolve("snapshots");
         cluster.runJson(0, "backup", "--output=" + snapshots);
         disks.restoreDisks();
-        return BackupSet.verifyDirectory(snapshots);
+        LoadJobs jobs = RestoreSources.createJobs(cluster, job -> {
+            TestCluster.waitUntil("the job has committed", () -> job.pollJob().hasResult());
+            disks.restoreDisks();
+        });
+
+        try (SnapshotRestore source = RestoreSources.openSnapshots(jobs, snapshots)) {
+            assertThatThrownBy(() -> RestoreSources.restoreBackup(
+                            cluster, RestoreSources.runBeforeLoad(source, disks::saveDisks)))
+                    .hasMessageStartingWith("retryable: ");
+        }
+        assertResumes(snapshots.toString());
     }
 
-    /** Copies the disks before the first row. {@code listener} runs after each call of {@code source}. */
-    private void runRestore(RestoreSource source, CallListener listener) throws IOException, InterruptedException {
-        RestoreSource observed = (RestoreSource) Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {RestoreSource.class}, (proxy, method, arguments) -> {
-                    if (method.getName().equals("loadRows")) {
-                        disks.saveDisks();
-                    }
-                    Object result = method.invoke(source, arguments);
-                    listener.onCall(method.getName());
-                    return result;
-                });
-        try (ShardfenceClient client = TestRows.connectClient(cluster)) {
-            Restore.restoreBackup(cluster.getAdmin(), client, observed);
-        }
+    /** {@code rollback} runs when the shard of server-2 has reported that it is loaded, while the other one is down. */
+    private LoadJobs createJobs(RestoreSources.Step rollback) {
+        return RestoreSources.createJobs(cluster, job -> {
+            TestCluster.waitUntil(
+                    "one shard is loaded", () -> job.pollJob().getProgress().getChunksDone() == 1);
+            rollback.run();
+        });
+    }
+
+    /** Copies the disks before the first row. */
+    private void runRestore(RestoreSource source) throws IOException, InterruptedException {
+        RestoreSources.restoreBackup(cluster, RestoreSources.runBeforeLoad(source, () -> {
+            disks.saveDisks();
+            cluster.killNode("server-1");
+        }));
     }
 
     private void assertResumes(String sourceArgument) {

@@ -59,6 +59,10 @@ class OpenApiTest {
         sendPost(404, "/v1/nodes/plan", "{'remove':'absent'}");
         sendPost(404, "/v1/nodes", "{'id':'g','remove':'absent'}");
         sendPost(200, "/v1/restore/begin", "{'id':'r1','backup':'b','source':'/backups/b'}");
+        sendPost(
+                409,
+                "/v1/repository-jobs",
+                "{'id':'load','submission':{'timeout_ms':1},'import':{'load_id':'0000000000000001','served_manifest':'AA=='}}");
         sendPost(409, "/v1/restore/finish", "{'id':'r2','version':7}");
         sendPost(200, "/v1/restore/abandon", "{'id':'r3','version':1,'mode':'accept_data_loss'}");
         sendPost(400, "/v1/restore/discard", "{'id':'i','repository':'relative'}");

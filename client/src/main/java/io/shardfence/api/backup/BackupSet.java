@@ -1,6 +1,5 @@
 package io.shardfence.api.backup;
 
-import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.routing.SnapshotSink.Header;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -18,7 +17,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /** The verified snapshots of every shard from one stop, in order of shard. */
-public final class BackupSet implements RestoreSource {
+public final class BackupSet {
     private static final int MAX_REPORTED_PROBLEMS = 20;
 
     private final List<SnapshotInfo> snapshots;
@@ -74,7 +73,6 @@ public final class BackupSet implements RestoreSource {
                 .orElseThrow();
     }
 
-    @Override
     public long getRowCount() {
         return snapshots.stream().mapToLong(SnapshotInfo::rowCount).sum();
     }
@@ -83,38 +81,11 @@ public final class BackupSet implements RestoreSource {
         return snapshots.stream().mapToLong(SnapshotInfo::byteCount).sum();
     }
 
-    @Override
     public String getLocation() {
         return String.valueOf(snapshots.get(0).path().toAbsolutePath().getParent());
     }
 
-    @Override
-    public void loadRows(ShardfenceClient loader, long restoreToken) throws IOException, InterruptedException {
-        writeMissingRows(loader);
-    }
-
-    @Override
-    public void writeMissingRows(ShardfenceClient loader) throws IOException, InterruptedException {
-        RowLoader.writeMissingRows(loader, listRowSources());
-    }
-
-    @Override
-    public void compareRows(ShardfenceClient client) throws IOException, InterruptedException {
-        RowLoader.compareRows(
-                client,
-                comparer -> ParallelTasks.runTasks(listRowSources(), source -> {
-                    source.readRows(comparer);
-                    return source;
-                }));
-    }
-
-    private List<RowSource> listRowSources() {
-        return snapshots.stream()
-                .<RowSource>map(expected -> consumer -> SnapshotReader.readVerifiedSnapshot(expected, consumer))
-                .toList();
-    }
-
-    @Override
+    /** Returns a name for the contents, which a copy of the files shares. */
     public String getDigest() {
         byte[] clusterId = getFirstHeader().clusterId().getBytes(StandardCharsets.UTF_8);
         ByteBuffer bytes = ByteBuffer.allocate(clusterId.length + snapshots.size() * (Long.BYTES + Integer.BYTES));

@@ -10,12 +10,12 @@ import java.io.IOException;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 
-/** Loads or deletes rows under a restore's fence, and proves that no shard has lost those writes. See journal/bugs/rollback-during-restore.md. */
+/** Writes rows under a restore's fence, and proves that no shard has lost those writes. See journal/bugs/rollback-during-restore.md. */
 final class FencedWrites {
     private FencedWrites() {}
 
     interface Writer {
-        /** Every write must be made through {@code client}, or reported to it by a server. */
+        /** Every write must be made through {@code client}. */
         void writeRows(ShardfenceClient client) throws IOException, InterruptedException;
     }
 
@@ -29,7 +29,8 @@ final class FencedWrites {
             try {
                 // No copy of the disks from before the last write has this token, so a rollback to one after the check
                 // makes the end of the restore fail.
-                finalToken = replaceToken(admin, admin.getStatus().getRestore(), token);
+                finalToken = replaceToken(
+                        admin, admin.getStatus().getRestore(), token, RestoreStage.RESTORE_STAGE_UNSPECIFIED);
             } catch (AdminException e) {
                 throw Failures.createRestoreInterruption(e.getOutcome());
             }
@@ -39,7 +40,7 @@ final class FencedWrites {
     }
 
     /** Returns the new token, once every shard refuses the earlier ones. Throws {@code rejected} unless the current one is {@code expectedToken}. */
-    static long replaceToken(AdminClient admin, RestoreRecord latest, long expectedToken) {
+    static long replaceToken(AdminClient admin, RestoreRecord latest, long expectedToken, RestoreStage stage) {
         int skippedVersionCount = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
         Command.Builder begin = Command.newBuilder().setId("restore-token-" + UUID.randomUUID());
         begin.getBeginRestoreBuilder()
@@ -48,8 +49,8 @@ final class FencedWrites {
                 .setRestoreId(latest.getRestoreId())
                 .setExpectedVersion(expectedToken)
                 .setSkippedVersionCount(skippedVersionCount);
-        if (latest.getStage() != RestoreStage.RESTORE_STAGE_UNSPECIFIED) {
-            begin.getBeginRestoreBuilder().setStage(latest.getStage());
+        if (stage != RestoreStage.RESTORE_STAGE_UNSPECIFIED) {
+            begin.getBeginRestoreBuilder().setStage(stage);
         }
         Failures.requireOk(admin.executeCommand(begin.build()).getOutcome());
         return expectedToken + 1 + skippedVersionCount;

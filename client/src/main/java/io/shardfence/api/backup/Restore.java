@@ -8,6 +8,7 @@ import io.shardfence.protocol.wire.AbandonMode;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.LoadSpec;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeQuery;
 import io.shardfence.protocol.wire.OutcomeStatus;
@@ -35,6 +36,7 @@ public final class Restore {
     private final int skippedVersionCount = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
 
     private long restoreId;
+    private long tableByteCount;
 
     /** What a successful restore had to do. */
     public enum Result {
@@ -82,40 +84,56 @@ public final class Restore {
                     || !latest.getBackup().equals(backup.getDigest())) {
                 throw createNotEmptyFailure();
             }
-            backup.compareRows(client);
+            RowLoader.compareRows(client, backup::readRows);
             KeyCounter.requireNoOtherRows(client, backup.getRowCount());
             requireLaterStep(finishRestore(latest.getVersion()));
             return Result.ALREADY_RESTORED;
         }
         RestoreStage stage = resuming ? latest.getStage() : RestoreStage.RESTORE_STAGE_CHECKING;
         boolean resumesBackup = resuming && latest.getBackup().equals(backup.getDigest());
-        restoreId = resumesBackup
+        // The shards key their progress by this id, which the restores of release 0.6.2 lack.
+        restoreId = resumesBackup && latest.hasRestoreId()
                 ? latest.getRestoreId()
                 : ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+        if (stage != RestoreStage.RESTORE_STAGE_UNSPECIFIED && (!resuming || resumesBackup)) {
+            tableByteCount = backup.prepareLoad();
+        }
         backup.pinBackup(restoreId, resumesBackup);
         Failures.requireOk(beginRestore(latest.getVersion(), stage));
         long token = getNextToken(latest.getVersion());
         if (stage == RestoreStage.RESTORE_STAGE_CHECKING) {
             requireEmptyCluster(client, token);
-            stage = RestoreStage.RESTORE_STAGE_LOADING;
-            requireLaterStep(beginRestore(token, stage));
+        }
+        // Every shard has now finished an interrupted discard, or was found empty.
+        if (stage == RestoreStage.RESTORE_STAGE_CHECKING || stage == RestoreStage.RESTORE_STAGE_DISCARDING) {
+            requireLaterStep(beginRestore(token, RestoreStage.RESTORE_STAGE_LOADING));
             token = getNextToken(token);
         }
-        requireLaterStep(finishRestore(loadRows(client, token, stage)));
+        if (stage == RestoreStage.RESTORE_STAGE_UNSPECIFIED) {
+            requireLaterStep(finishRestore(writeMissingRows(client, token)));
+        } else {
+            backup.loadRows(
+                    client,
+                    LoadSpec.newBuilder()
+                            .setLoadId(restoreId)
+                            .setRestoreVersion(token)
+                            .setFinishId(id)
+                            .setTableByteCount(tableByteCount));
+        }
         return resuming ? Result.RESUMED : Result.RESTORED;
     }
 
-    /** Returns the token for the finish command. */
-    private long loadRows(ShardfenceClient client, long token, RestoreStage stage)
-            throws IOException, InterruptedException {
+    /** The cluster may also hold rows of users, which no table file may replace. Returns the token for the finish command. */
+    private long writeMissingRows(ShardfenceClient client, long token) throws IOException, InterruptedException {
         return FencedWrites.writeAndConfirm(admin, client, token, loader -> {
-            if (stage == RestoreStage.RESTORE_STAGE_LOADING) {
-                backup.loadRows(loader, token);
-            } else {
-                backup.writeMissingRows(loader);
-                KeyCounter.requireNoOtherRows(loader, backup.getRowCount());
-            }
+            RowLoader.writeMissingRows(loader, backup::readRows);
+            KeyCounter.requireNoOtherRows(loader, backup.getRowCount());
         });
+    }
+
+    /** Returns the end of {@code source}, which fits into a command. */
+    public static String truncateSource(String source) {
+        return source.substring(Math.max(0, source.length() - MAX_SOURCE_LENGTH));
     }
 
     static boolean isIdRecorded(AdminClient admin, String id) {
@@ -134,11 +152,11 @@ public final class Restore {
 
     /** After an OK, every shard requires the token of {@link #getNextToken}. */
     private Outcome beginRestore(long expectedVersion, RestoreStage stage) {
-        String source = backup.getLocation();
         Command.Builder begin = Command.newBuilder().setId(runId + "-begin-" + expectedVersion);
         begin.getBeginRestoreBuilder()
                 .setBackup(backup.getDigest())
-                .setSource(source.substring(Math.max(0, source.length() - MAX_SOURCE_LENGTH)))
+                .setSource(truncateSource(backup.getLocation()))
+                .setTableByteCount(tableByteCount)
                 .setExpectedVersion(expectedVersion)
                 .setSkippedVersionCount(skippedVersionCount)
                 .setRestoreId(restoreId)

@@ -1,7 +1,9 @@
 package io.shardfence.api.backup;
 
+import io.shardfence.api.backup.SnapshotReader.RowConsumer;
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.protocol.wire.KnownRepository;
+import io.shardfence.protocol.wire.LoadSpec;
 import java.io.IOException;
 
 /** A backup that {@link Restore} can load. */
@@ -23,15 +25,15 @@ public interface RestoreSource {
         return KnownRepository.getDefaultInstance();
     }
 
-    /** Writes every row into a cluster that has none but rows of this backup. It may overwrite those. */
-    void loadRows(ShardfenceClient loader, long restoreToken) throws IOException, InterruptedException;
+    /** Precedes the fence. Returns an estimate of the disk space that one replica of all rows takes. */
+    long prepareLoad() throws IOException, InterruptedException;
 
-    /** Overwrites no row, and fails as {@code rejected} if one exists with another value. */
-    void writeMissingRows(ShardfenceClient loader) throws IOException, InterruptedException;
+    /** Completes {@code spec} with the location of the rows, and runs its job, which finishes the restore. */
+    void loadRows(ShardfenceClient client, LoadSpec.Builder spec) throws IOException, InterruptedException;
 
-    /** Writes nothing, and fails as {@code rejected} unless the cluster has every row. */
-    void compareRows(ShardfenceClient client) throws IOException, InterruptedException;
+    /** Passes every row to {@code consumer}, on several threads at once. */
+    void readRows(RowConsumer consumer) throws IOException, InterruptedException;
 
-    /** Valid once the rows were loaded or compared. */
+    /** Valid once the rows were loaded or read. */
     long getRowCount();
 }

@@ -6,14 +6,12 @@ import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.client.DataResult;
 import io.shardfence.protocol.wire.OperationKind;
 import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
-/** Streams a backup's rows to a cluster, or compares them with its rows. */
-public final class RowLoader {
+/** Compares a backup's rows with those of a cluster. For a restore that release 0.5.0 or an earlier one began, it also adds the missing ones. */
+final class RowLoader {
     private static final int MAX_PENDING_BYTES = 16 << 20;
-    private static final int MAX_BATCHES_PER_SOURCE = 16;
     /** Charged for each row, which bounds the pending rows at 16,384 however small they are. */
     private static final int ROW_OVERHEAD_BYTES = 1 << 10;
 
@@ -27,46 +25,18 @@ public final class RowLoader {
         this.firstOperation = firstOperation;
     }
 
-    /** Overwrites no row: one that exists must equal the backup's. Each source is in row order. */
-    public static void writeMissingRows(ShardfenceClient client, List<RowSource> sources)
-            throws IOException, InterruptedException {
-        new RowLoader(client, OperationKind.OPERATION_KIND_SET_IF_ABSENT)
-                .sendBatches(OperationKind.OPERATION_KIND_LOAD, sources, ShardBoundaries.readBoundaries(client));
-    }
-
-    /** Writes the rows of {@code source}, which are in row order, whether or not they exist. */
-    public static void replaceRows(ShardfenceClient client, RowSource source) throws IOException, InterruptedException {
-        new RowLoader(client, OperationKind.OPERATION_KIND_SET)
-                .sendBatches(
-                        OperationKind.OPERATION_KIND_REPLACE, List.of(source), ShardBoundaries.readBoundaries(client));
+    /** Overwrites no row: one that exists must equal the backup's. */
+    static void writeMissingRows(ShardfenceClient client, RowSource source) throws IOException, InterruptedException {
+        new RowLoader(client, OperationKind.OPERATION_KIND_SET_IF_ABSENT).sendRows(source);
     }
 
     /** Writes nothing, and fails as {@code rejected} unless every row exists. */
-    public static void compareRows(ShardfenceClient client, RowSource source) throws IOException, InterruptedException {
-        RowLoader loader = new RowLoader(client, OperationKind.OPERATION_KIND_GET);
-        source.readRows(loader::sendRow);
-        loader.awaitRows();
+    static void compareRows(ShardfenceClient client, RowSource source) throws IOException, InterruptedException {
+        new RowLoader(client, OperationKind.OPERATION_KIND_GET).sendRows(source);
     }
 
-    private void sendBatches(OperationKind kind, List<RowSource> sources, ShardBoundaries boundaries)
-            throws IOException, InterruptedException {
-        int readerCount = Math.min(ParallelTasks.THREAD_COUNT, sources.size());
-        int maxBatchCount =
-                Math.min(MAX_BATCHES_PER_SOURCE, MAX_PENDING_BYTES / BatchLoader.MAX_BATCH_BYTES / readerCount);
-        ParallelTasks.runTasks(sources, source -> {
-            BatchLoader batches = new BatchLoader(
-                    (key, rows) -> operations.sendOperation(kind, key, rows),
-                    boundaries::getLastPositionOfRange,
-                    maxBatchCount,
-                    this::sendRow);
-            source.readRows(batches);
-            batches.flushRows();
-            return source;
-        });
-        awaitRows();
-    }
-
-    private void awaitRows() throws InterruptedException {
+    private void sendRows(RowSource source) throws IOException, InterruptedException {
+        source.readRows(this::sendRow);
         pendingBytes.acquire(MAX_PENDING_BYTES);
         throwIfFailed();
     }

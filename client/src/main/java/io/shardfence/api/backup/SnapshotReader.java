@@ -54,7 +54,7 @@ public final class SnapshotReader {
     }
 
     /** Reads a file again. Each block's checksum also covers the header, so no row of a file that has replaced it is passed on. */
-    static void readVerifiedSnapshot(SnapshotInfo expected, RowConsumer consumer)
+    public static void readVerifiedSnapshot(SnapshotInfo expected, RowConsumer consumer)
             throws IOException, InterruptedException {
         try (FileChannel channel = FileChannel.open(expected.path())) {
             SnapshotReader reader = new SnapshotReader(expected.path(), channel);

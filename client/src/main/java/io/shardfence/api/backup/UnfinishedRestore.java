@@ -1,19 +1,12 @@
 package io.shardfence.api.backup;
 
-import com.google.protobuf.ByteString;
 import io.shardfence.api.admin.AdminClient;
-import io.shardfence.api.data.ShardfenceClient;
-import io.shardfence.client.DataResult;
 import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.wire.AbandonMode;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CommandReply;
-import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.RestoreRecord;
 import io.shardfence.protocol.wire.RestoreStage;
-import java.io.IOException;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
 
 /** The ways to give up a restore. None makes a row of the backup read as not found, unless the operator accepts that. See journal/bugs/abandoned-restore.md. */
 public final class UnfinishedRestore {
@@ -34,11 +27,10 @@ public final class UnfinishedRestore {
     }
 
     /**
-     * Deletes the loaded rows under the fence, and then ends the restore. If it is interrupted, the restore stays unfinished, and
+     * Has every shard delete the loaded rows under the fence, and then ends the restore. If it is interrupted, the restore stays unfinished, and
      * can be discarded or resumed. Rejected if no restore is unfinished.
      */
-    public static CommandReply discardRestore(AdminClient admin, ShardfenceClient client, String id)
-            throws IOException, InterruptedException {
+    public static CommandReply discardRestore(AdminClient admin, String id) {
         // The record is read first, so that an end after the lookup of the id makes the new fence fail.
         RestoreRecord latest = admin.getStatus().getRestore();
         long version = latest.getVersion();
@@ -47,25 +39,16 @@ public final class UnfinishedRestore {
                 throw Failures.createRejected(
                         "release 0.5.0 or an earlier one began this restore, so the cluster may also hold rows of users; resume it, or run `shardfence restore --abandon --accept-data-loss`");
             }
-            version = FencedWrites.replaceToken(admin, latest, version);
             // At the stage CHECKING no row is loaded, and any row is a user's.
-            if (latest.getStage() == RestoreStage.RESTORE_STAGE_LOADING) {
-                version = FencedWrites.writeAndConfirm(admin, client, version, UnfinishedRestore::deleteRows);
-            }
+            version = FencedWrites.replaceToken(
+                    admin,
+                    latest,
+                    version,
+                    latest.getStage() == RestoreStage.RESTORE_STAGE_CHECKING
+                            ? RestoreStage.RESTORE_STAGE_CHECKING
+                            : RestoreStage.RESTORE_STAGE_DISCARDING);
         }
         return endRestore(admin, id, version, AbandonMode.ABANDON_MODE_DISCARDED);
-    }
-
-    private static void deleteRows(ShardfenceClient deleter) throws IOException, InterruptedException {
-        RetryingSender operations = new RetryingSender(deleter::execute, System::nanoTime);
-        SegmentScanner.scanKeys(deleter, () -> true, keys -> {
-            List<CompletableFuture<DataResult>> deletes = keys.stream()
-                    .map(key -> operations.sendOperation(OperationKind.OPERATION_KIND_DELETE, key, ByteString.EMPTY))
-                    .toList();
-            for (CompletableFuture<DataResult> delete : deletes) {
-                Failures.awaitDefiniteResult(delete);
-            }
-        });
     }
 
     private static CommandReply endRestore(AdminClient admin, String id, long version, AbandonMode mode) {

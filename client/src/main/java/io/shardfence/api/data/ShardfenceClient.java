@@ -23,6 +23,7 @@ import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.SalvageRows;
+import io.shardfence.protocol.wire.ServeFiles;
 import io.shardfence.protocol.wire.ShardEntryId;
 import io.shardfence.protocol.wire.ShardQueryReply;
 import io.shardfence.protocol.wire.Step;
@@ -112,15 +113,6 @@ public final class ShardfenceClient implements AutoCloseable {
     /** Opens another client, which the shards serve only during the restore whose token is {@code restoreToken}. */
     public ShardfenceClient connectForRestore(long restoreToken) {
         return new ShardfenceClient(file, timeoutMs, restoreToken);
-    }
-
-    /** {@code topology} names the current nodes, of which {@code file} may list none. */
-    public static ShardfenceClient connectForRestore(
-            ClusterFile file, Topology topology, Duration timeout, long restoreToken) {
-        ShardfenceClient loader =
-                new ShardfenceClient(file, clampTimeout(timeout).toMillis(), restoreToken);
-        loader.runtime.execute(() -> loader.client.setTopology(topology));
-        return loader;
     }
 
     /** Returns the id of the history that has answered this client, or 0 before its first answer. It never changes afterwards. */
@@ -283,12 +275,9 @@ public final class ShardfenceClient implements AutoCloseable {
         if (Objects.requireNonNull(kind, "kind") == OperationKind.UNRECOGNIZED) {
             throw new IllegalArgumentException("kind must not be " + kind);
         }
-        // An abandoned batch is ordered only before later writes of its first key. The restore's fence covers the
-        // others.
-        if (restoreToken == 0
-                && (kind == OperationKind.OPERATION_KIND_LOAD || kind == OperationKind.OPERATION_KIND_REPLACE)) {
-            return CompletableFuture.completedFuture(
-                    DataResult.createFailure(Status.INVALID, "only a restore may send " + kind));
+        if (kind == OperationKind.OPERATION_KIND_LOAD || kind == OperationKind.OPERATION_KIND_REPLACE) {
+            return CompletableFuture.completedFuture(DataResult.createFailure(
+                    Status.INVALID, kind + " exists only in the logs of release 0.6.2 and earlier"));
         }
         return submitOperation(
                 kind,
@@ -391,6 +380,16 @@ public final class ShardfenceClient implements AutoCloseable {
                 0,
                 ShardfenceClient::createFailedQuery,
                 callback -> client.sendBackupQuery(node, shard, query, callTimeoutMs, callback));
+    }
+
+    /** For restores and imports. See {@link ClusterClient#serveFiles}. The future never fails. */
+    public CompletableFuture<QueryResult> serveFiles(int node, ServeFiles answers, Duration timeout) {
+        long callTimeoutMs = clampTimeout(timeout).toMillis();
+        return tracker.submitRequest(
+                runtime,
+                0,
+                ShardfenceClient::createFailedQuery,
+                callback -> client.serveFiles(node, answers, callTimeoutMs, callback));
     }
 
     private void streamRows(SnapshotSink sink, Consumer<SnapshotSink> starter) {

@@ -23,6 +23,7 @@ import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.SalvageRows;
 import io.shardfence.protocol.wire.ScanKeys;
+import io.shardfence.protocol.wire.ServeFiles;
 import io.shardfence.protocol.wire.ShardEntryId;
 import io.shardfence.protocol.wire.ShardQuery;
 import io.shardfence.protocol.wire.TakeCut;
@@ -291,6 +292,14 @@ public final class ClusterClient implements Endpoint {
             topology.requestRefresh();
         }
         queries.sendToNode(node, ShardQuery.newBuilder().setShard(shard).setBackup(query), timeoutMs, callback);
+    }
+
+    /** Sends a command's answers to the reads of {@code node}, whose reply has its next ones. */
+    public void serveFiles(int node, ServeFiles answers, long timeoutMs, Consumer<QueryResult> callback) {
+        if (!topology.hasNode(node)) {
+            topology.requestRefresh();
+        }
+        queries.sendToNode(node, ShardQuery.newBuilder().setServeFiles(answers), timeoutMs, callback);
     }
 
     @Override

@@ -18,11 +18,6 @@ public final class ObservedEntries {
 
     void recordReply(Envelope message) {
         recordEntry(message.getShardQueryReply().getAppliedEntry());
-        message.getShardQueryReply()
-                .getBackup()
-                .getProgress()
-                .getAppliedEntriesList()
-                .forEach(this::recordEntry);
         message.getDataReply().getResultsList().forEach(result -> recordEntry(result.getAppliedEntry()));
     }
 

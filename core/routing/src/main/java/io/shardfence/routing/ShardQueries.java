@@ -19,7 +19,7 @@ import java.util.function.Consumer;
 final class ShardQueries {
     private static final int MAX_PENDING_QUERIES = 1 << 15;
     private static final int MAX_TIMEOUT_DOUBLINGS = 3;
-    /** A page of a snapshot can hold megabytes, which take this long on a slow link. */
+    /** A page of a snapshot can hold megabytes, which take this long on a slow link. A server also holds a ServeFiles for a second. */
     private static final long SNAPSHOT_PAGE_ALLOWANCE_MS = 3_000;
 
     private final Environment env;
@@ -121,8 +121,8 @@ final class ShardQueries {
                 scheduleRetry();
                 return;
             }
-            long timeoutMs =
-                    health.getSilenceTimeoutMs(node) + (query.hasReadSnapshot() ? SNAPSHOT_PAGE_ALLOWANCE_MS : 0);
+            long timeoutMs = health.getSilenceTimeoutMs(node)
+                    + (query.hasReadSnapshot() || query.hasServeFiles() ? SNAPSHOT_PAGE_ALLOWANCE_MS : 0);
             attemptTimer = env.scheduler()
                     .schedule(timeoutMs << Math.min(MAX_TIMEOUT_DOUBLINGS, timeoutCount), this::onAttemptTimeout);
             sendQuery(node, query);

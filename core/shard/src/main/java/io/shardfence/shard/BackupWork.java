@@ -15,7 +15,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A server's access to backup repositories, and the slices of a restore that it loads. */
+/** A server's access to backup repositories. */
 final class BackupWork {
     /** A load that nobody polls for this long is cancelled and forgotten. */
     private static final long IDLE_TIMEOUT_MS = 30_000;
@@ -52,7 +52,7 @@ final class BackupWork {
                 : createReply(cut.pollUpload(workers, request));
     }
 
-    /** Starts the load or the probe unless it has started. A failure is reported once, and the next call tries again. */
+    /** Starts the probe unless it has started. A failure is reported once, and the next call tries again. */
     ShardQueryReply.Builder pollLoad(BackupQuery query) {
         if (!loads.containsKey(query)) {
             if (workers == null || loads.size() == MAX_LOAD_COUNT) {
@@ -60,9 +60,7 @@ final class BackupWork {
             }
             Load started = new Load();
             Consumer<WorkProgress> listener = update -> started.progress = update;
-            started.work = query.hasProbe()
-                    ? workers.startProbe(query.getProbe(), listener)
-                    : workers.startLoad(query.getBackupId(), query.getLoad(), listener);
+            started.work = workers.startProbe(query.getProbe(), listener);
             loads.put(query, started);
         }
         Load load = Objects.requireNonNull(loads.get(query));

@@ -68,6 +68,15 @@ final class CopyReceiver implements StagingQueue.Listener {
         staging.onReport(peer, report);
     }
 
+    boolean awaitsMember() {
+        return staging.awaitsMember();
+    }
+
+    /** Returns whether a batch with a table file would now be queued. */
+    boolean acceptsTables() {
+        return !awaitsMember() && !server.store().isCongested() && !lacksSpace();
+    }
+
     /** Reconsiders the waiting requests, after a directive or a change of leadership. */
     void retryWaiting() {
         if (!replica.isLeader()) {
@@ -165,7 +174,7 @@ final class CopyReceiver implements StagingQueue.Listener {
     }
 
     /** A copy can wait, so unlike a write it never costs the shard a replica. */
-    private boolean lacksSpace() {
+    boolean lacksSpace() {
         return server.store().isDiskNearlyFull() || replica.hasNearlyFullVoter();
     }
 

@@ -66,15 +66,22 @@ final class IncomingCopies {
 
     /** Returns false to pause applying until a snapshot replaces the state, if {@code directive} commits a copy that has a gap. */
     boolean prepareDirective(Directive directive) {
-        List<Long> incompleteIds = state.getCopies().listPreparedWithGap();
         for (CopyDirective listed : directive.getCopiesList()) {
-            if (listed.getPhase() == MovePhase.MOVE_PHASE_COMMITTED && incompleteIds.contains(listed.getCopyId())) {
-                server.env().tracer().hitProbe(ShardProbe.GAP_MET_COMMIT);
-                requestRebuild(listed.getCopyId());
+            if (listed.getPhase() == MovePhase.MOVE_PHASE_COMMITTED && !prepareCommit(listed.getCopyId())) {
                 return false;
             }
         }
         return true;
+    }
+
+    /** As {@link #prepareDirective}, for an entry that commits the copy {@code copyId}. */
+    boolean prepareCommit(long copyId) {
+        boolean hasGap = state.getCopies().listPreparedWithGap().contains(copyId);
+        if (hasGap) {
+            server.env().tracer().hitProbe(ShardProbe.GAP_MET_COMMIT);
+            requestRebuild(copyId);
+        }
+        return !hasGap;
     }
 
     /** Returns false to pause applying until the copy's gaps are known, on which a rewind and a confirmation act. */

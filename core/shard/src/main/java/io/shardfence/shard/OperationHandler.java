@@ -145,6 +145,10 @@ final class OperationHandler {
         return release;
     }
 
+    boolean areWritesPaused() {
+        return pauseCount > 0;
+    }
+
     void expireWaiting(long nowMs) {
         while (!waiting.isEmpty() && nowMs - waiting.element().arrivalMs() >= MAX_WAIT_MS) {
             sendResult(waiting.remove(), ResultCode.RESULT_CODE_UNAVAILABLE);

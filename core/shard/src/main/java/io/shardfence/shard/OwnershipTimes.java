@@ -9,7 +9,7 @@ import java.util.Objects;
 
 /**
  * For each extent of a shard, a logical time since which every write of its rows has passed this server's {@link
- * LateWriteGuard}. Earlier writes may have come through another leader, another owner or a restore.
+ * LateWriteGuard}. Earlier writes may have come through another leader, another owner, a restore or an import.
  */
 final class OwnershipTimes {
     /** Past it all are forgotten, which costs a confirmation or a failed watch for each extent. */
@@ -23,6 +23,7 @@ final class OwnershipTimes {
 
     private long term;
     private boolean isRestoring;
+    private long loadChangeCount;
     private long commitCount = -1;
     private long lastChangeTime;
 
@@ -36,8 +37,12 @@ final class OwnershipTimes {
 
     /** Notes a change of the term, the restore fence or the ownership. The earlier it runs, the fewer writes need a confirmation. */
     void updateTimes() {
+        long loadChanges = state.getLoads().countRowChanges();
         boolean hasRestoreFence = !state.isCurrentRestoreToken(0);
-        if ((replica.getTerm() != term && replica.isLeader()) || hasRestoreFence != isRestoring) {
+        if ((replica.getTerm() != term && replica.isLeader())
+                || hasRestoreFence != isRestoring
+                || loadChanges != loadChangeCount) {
+            loadChangeCount = loadChanges;
             term = replica.isLeader() ? replica.getTerm() : 0;
             isRestoring = hasRestoreFence;
             times.clear();

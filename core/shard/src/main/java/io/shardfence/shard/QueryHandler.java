@@ -98,12 +98,12 @@ final class QueryHandler {
                     cuts.handleQuery(query.getBackup(), respond);
                 }
             }
-            case FIND_CURSOR, QUERY_NOT_SET -> respond.accept(createReply(ResultCode.RESULT_CODE_INVALID));
+            case FIND_CURSOR, SERVE_FILES, QUERY_NOT_SET -> respond.accept(createReply(ResultCode.RESULT_CODE_INVALID));
         }
     }
 
     void onEntryApplied(long index, ShardEntry entry) {
-        if (entry.hasWrites() || entry.hasCopy()) {
+        if (entry.hasWrites() || entry.hasCopy() || entry.hasLoadStep()) {
             lastRowChangeIndex = index;
         }
     }

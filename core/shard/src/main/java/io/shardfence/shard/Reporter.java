@@ -6,6 +6,7 @@ import io.shardfence.protocol.env.DeferredTask;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.CopyReport;
 import io.shardfence.protocol.wire.Envelope;
+import io.shardfence.protocol.wire.LoadReport;
 import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.ShardReport;
 import io.shardfence.raft.Replica;
@@ -13,6 +14,7 @@ import io.shardfence.shard.state.Copy;
 import io.shardfence.shard.state.ShardState;
 import java.util.List;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends a shard leader's reports, on the occasions that {@link ShardReport} lists. */
@@ -26,6 +28,7 @@ final class Reporter {
     private final ShardState state;
     private final Replica replica;
     private final LongFunction<@Nullable CopySender> senders;
+    private final Supplier<LoadReport> loadReports;
     private final DeferredTask report;
     private final HotChunks hotChunks;
     private long reportNumber;
@@ -34,7 +37,13 @@ final class Reporter {
     private long broadcastByteCount;
     private long targetTopologyVersion = -1;
 
-    Reporter(ServerContext server, ShardState state, Replica replica, LongFunction<@Nullable CopySender> senders) {
+    Reporter(
+            ServerContext server,
+            ShardState state,
+            Replica replica,
+            LongFunction<@Nullable CopySender> senders,
+            Supplier<LoadReport> loadReports) {
+        this.loadReports = loadReports;
         this.server = server;
         this.state = state;
         this.replica = replica;
@@ -127,6 +136,9 @@ final class Reporter {
                 sender.describeProgress(line);
             }
             builder.addCopies(line);
+        }
+        if (state.getFence().hasLoad()) {
+            builder.setLoad(loadReports.get());
         }
         return builder;
     }

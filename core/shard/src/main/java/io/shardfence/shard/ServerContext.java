@@ -21,6 +21,7 @@ record ServerContext(
         ShardDirectory directory,
         ClientReplies replies,
         BackupWork backupWork,
+        TableBuilds tableBuilds,
         CopyScheduler copyScheduler) {
     long getNowMs() {
         return env.scheduler().getNowMs();

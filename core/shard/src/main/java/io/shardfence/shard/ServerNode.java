@@ -13,6 +13,7 @@ import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.HistoryStore;
 import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.env.Lane;
+import io.shardfence.protocol.env.LoadWorkers;
 import io.shardfence.protocol.env.LogStore;
 import io.shardfence.protocol.env.MarkerStore;
 import io.shardfence.protocol.env.SavedRows;
@@ -105,6 +106,7 @@ public final class ServerNode implements Endpoint {
         relayedClients = new RelayedClients(env.network());
         coordinatorLinks = new CoordinatorLinks(env.withNetwork(relayedClients), directory, history::getId);
         raftHost = new RaftHost(env, logStore, stateStore, new ShardFactory(), options);
+        BackupWork backupWork = new BackupWork(env.scheduler());
         server = new ServerContext(
                 env.withNetwork(coordinatorLinks),
                 rules,
@@ -114,7 +116,8 @@ public final class ServerNode implements Endpoint {
                 raftHost.getPacer(),
                 directory,
                 new ClientReplies(env.withNetwork(relayedClients)),
-                new BackupWork(env.scheduler()),
+                backupWork,
+                new TableBuilds(env, stateStore, backupWork.getSecrets()),
                 new CopyScheduler(
                         env.scheduler(),
                         raftHost.getPacer(),
@@ -201,9 +204,14 @@ public final class ServerNode implements Endpoint {
         coordinatorLinks.setClusterFileNodes(nodes);
     }
 
-    /** Without {@code workers}, the server refuses to upload or load backups. */
+    /** Without {@code workers}, the server refuses to upload backups. */
     public void setBackupWorkers(BackupWorkers workers) {
         server.backupWork().setWorkers(workers);
+    }
+
+    /** Without {@code workers}, the server builds no table files for restores and imports. */
+    public void setLoadWorkers(LoadWorkers workers) {
+        server.tableBuilds().setWorkers(workers);
     }
 
     public void setTopologyListener(Consumer<Topology> listener) {
@@ -279,6 +287,10 @@ public final class ServerNode implements Endpoint {
                 deliverToShard(
                         message.getExportReply().getShard(),
                         shard -> shard.onExportReply(peer, message.getExportReply()));
+            case BUILD_REQUEST -> server.tableBuilds().onRequest(peer, message.getBuildRequest());
+            case BUILD_REPLY ->
+                deliverToShard(
+                        message.getBuildReply().getShard(), shard -> shard.onBuildReply(message.getBuildReply()));
             case SCRUB -> onScrubMessage(peer, message.getScrub());
             case SHARD_QUERY -> onQuery(peer, message.getShardQuery());
             case COORDINATOR_HEARTBEAT -> {
@@ -417,10 +429,14 @@ public final class ServerNode implements Endpoint {
         if (query.hasFindCursor()) {
             // The router of this process answers.
             return;
+        } else if (query.hasServeFiles()) {
+            server.tableBuilds()
+                    .serveFiles(query.getServeFiles(), reply -> QueryHandler.sendReply(server, peer, query, reply));
+            return;
         }
         ShardReplica shard =
                 query.hasSalvageRows() ? shards.find(query.getShard()) : findServingShard(query.getShard());
-        if (query.getBackup().hasLoad() || query.getBackup().hasProbe()) {
+        if (query.getBackup().hasProbe()) {
             QueryHandler.sendReply(server, peer, query, server.backupWork().pollLoad(query.getBackup()));
         } else if (shard != null) {
             shard.onQuery(peer, query);
@@ -528,6 +544,7 @@ public final class ServerNode implements Endpoint {
         shards.getAll().forEach(shard -> shard.onTick(nowMs));
         server.replies().getWriteGuard().onTick(nowMs);
         server.transfers().getDetours().removeExpired(nowMs);
+        server.tableBuilds().deleteExpired(nowMs);
         server.copyScheduler().sendBatches();
     }
 

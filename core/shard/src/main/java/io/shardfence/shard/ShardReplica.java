@@ -6,6 +6,7 @@ import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.RowCheck;
+import io.shardfence.protocol.wire.BuildReply;
 import io.shardfence.protocol.wire.CopyReply;
 import io.shardfence.protocol.wire.CopyRequest;
 import io.shardfence.protocol.wire.DataRequest;
@@ -30,6 +31,7 @@ import io.shardfence.raft.StateMachine;
 import io.shardfence.shard.state.ChunkMeasurement;
 import io.shardfence.shard.state.DirectiveActions;
 import io.shardfence.shard.state.HistoryFencing;
+import io.shardfence.shard.state.LoadActions;
 import io.shardfence.shard.state.RangeScan;
 import io.shardfence.shard.state.ShardProbe;
 import io.shardfence.shard.state.ShardState;
@@ -61,6 +63,8 @@ final class ShardReplica implements StateMachine {
     private final ExportDelegator delegator;
     private final FollowerExports followerExports;
     private final CopySenders senders;
+    private final LoadActions loadActions;
+    private final LoadDriver loadDriver;
     private final Reporter reporter;
     private final ChunkMeasurer measurer;
     private final ScrubReader scrubReader;
@@ -99,7 +103,9 @@ final class ShardReplica implements StateMachine {
         tables = new ReplicaTables(server, state, replica);
         incomingCopies = new IncomingCopies(server, state, store, replica, tables);
         receiver = new CopyReceiver(server, state, replica, proposals, tables);
-        reporter = new Reporter(server, state, replica, senders::find);
+        loadActions = new LoadActions(state);
+        loadDriver = new LoadDriver(server, state, replica, proposals, receiver, operations::areWritesPaused);
+        reporter = new Reporter(server, state, replica, senders::find, loadDriver::createReport);
         measurer = new ChunkMeasurer(server, state, proposals);
         state.setDamageListener(this::markDamaged);
         state.updateChangeCaches(server.copyScheduler().getRecentChangesBudget());
@@ -122,6 +128,9 @@ final class ShardReplica implements StateMachine {
         return preparation.isReady()
                 && (!next.hasCopy() || incomingCopies.prepareRequest(next.getCopy()))
                 && (!next.hasDirective() || incomingCopies.prepareDirective(next.getDirective()))
+                && (!next.hasLoadStep()
+                        || (incomingCopies.prepareCommit(next.getLoadStep().getCommittedCopyId())
+                                && loadActions.prepareStep(next.getLoadStep(), replica::resumeApplying)))
                 && (!next.hasRewind()
                         || incomingCopies.awaitIngestions(next.getRewind().getCopyId()));
     }
@@ -148,6 +157,7 @@ final class ShardReplica implements StateMachine {
             case COPY -> incomingCopies.applyRequest(index, entry.getCopy());
             case REWIND -> incomingCopies.applyRewind(index, entry.getRewind());
             case FAILED_COPY_ID -> incomingCopies.applyFailure(entry.getFailedCopyId());
+            case LOAD_STEP -> loadActions.applyStep(index, entry.getLoadStep());
             case MEASURED_CHUNKS -> ChunkMeasurement.applyResults(state, entry.getMeasuredChunks());
             case FENCE_HISTORY -> HistoryFencing.applyFence(state, entry.getFenceHistory());
             case REDEEM_TOKEN -> state.redeemToken(entry.getRedeemToken());
@@ -156,9 +166,10 @@ final class ShardReplica implements StateMachine {
                 throw new IllegalStateException(
                         "entry " + index + " of shard " + state.getShard() + " has no known action");
         };
-        if (accepted && entry.hasWrites()) {
+        if (accepted && (entry.hasWrites() || entry.getLoadStep().getCommittedCopyId() != 0)) {
             cuts.recordWrite(index);
         }
+        loadActions.onEntryApplied(index, entry);
         if (entry.hasDirective()) {
             state.updateChangeCaches(server.copyScheduler().getRecentChangesBudget());
         }
@@ -169,6 +180,10 @@ final class ShardReplica implements StateMachine {
         if (replica.isLeader() && entry.hasDirective()) {
             actOnAppliedState();
         } else if (replica.isLeader() && (entry.getCopy().hasPrepare() || entry.hasFailedCopyId())) {
+            reporter.requestReport();
+        }
+        if (replica.isLeader() && state.getFence().hasLoad() && !entry.hasWrites()) {
+            loadDriver.requestAdvance();
             reporter.requestReport();
         }
         if (entry.hasExportStep()) {
@@ -281,7 +296,12 @@ final class ShardReplica implements StateMachine {
         receiver.handleRequest(peer, request);
     }
 
+    void onBuildReply(BuildReply reply) {
+        loadDriver.onBuildReply(reply);
+    }
+
     void onCopyReply(CopyReply reply) {
+        loadDriver.onCopyReply(reply);
         CopySender sender = senders.find(reply.getCopyId());
         if (sender != null) {
             sender.onReply(reply);
@@ -403,6 +423,7 @@ final class ShardReplica implements StateMachine {
         if (replica.isLeader()) {
             delegator.onTick();
             senders.advanceAll();
+            loadDriver.advanceLoad();
             operations.retrySlowedWrites();
             reporter.onTick(nowMs);
             scrubDriver.onTick(nowMs);
@@ -448,6 +469,7 @@ final class ShardReplica implements StateMachine {
         scrubDriver.resign();
         measurer.cancelMeasurement();
         senders.closeAll();
+        loadDriver.close();
         operations.abortStoreReads();
         operations.retryWaiting();
         receiver.retryWaiting();
@@ -460,6 +482,7 @@ final class ShardReplica implements StateMachine {
         followerExports.deleteAll();
         cuts.closeCuts();
         scrubReader.cancelStep();
+        loadActions.cancelReads();
         measurer.cancelMeasurement();
     }
 

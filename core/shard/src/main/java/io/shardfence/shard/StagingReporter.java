@@ -52,7 +52,7 @@ final class StagingReporter {
             return;
         }
         StagingReport.Builder report = StagingReport.newBuilder();
-        for (Copy copy : state.getCopies().getAll()) {
+        for (Copy copy : state.getCopies().getAllWithSegments()) {
             CopyGap gap = state.getCopies().findGap(copy.getId());
             if (gap != null) {
                 report.addCopies(describeCopy(copy).setGap(gap));

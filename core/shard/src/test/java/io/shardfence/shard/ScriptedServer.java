@@ -55,6 +55,7 @@ final class ScriptedServer {
                 new ShardDirectory(topology),
                 new ClientReplies(env),
                 new BackupWork(env.scheduler()),
+                new TableBuilds(env, store, new JobSecrets(env.scheduler())),
                 new CopyScheduler(env.scheduler(), pacer, 8));
     }
 

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record AdminRoute(String method, PathTemplate path, List<String> fieldPath, List<String> requiredFields) {
     public static final String TIMEOUT_FIELD = "timeout_ms";
+    public static final String SECRETS_FIELD = "job_secrets";
     public static final String KIND_FIELD = "kind";
     public static final List<String> COMMAND_FIELDS = List.of("id", "caller", "invocation");
 
@@ -49,6 +50,13 @@ public record AdminRoute(String method, PathTemplate path, List<String> fieldPat
         return AdminReply.getDescriptor().findFieldByName(name.equals("outcome") ? "command" : name);
     }
 
+    /** Returns the fields of the {@link AdminRequest} itself that this route takes. */
+    List<String> listRequestFields() {
+        return getKind().equals("begin_repository_job")
+                ? List.of(TIMEOUT_FIELD, SECRETS_FIELD)
+                : List.of(TIMEOUT_FIELD);
+    }
+
     boolean matchesRequest(AdminRequest request) {
         return findPayload(request) != null;
     }
@@ -65,7 +73,7 @@ public record AdminRoute(String method, PathTemplate path, List<String> fieldPat
             Message.Builder parent = builders.get(builders.size() - 1);
             builders.add(parent.newBuilderForField(findField(parent, name)));
         }
-        ProtoBinder.STRICT.bindFields(removeFields(fields, List.of(TIMEOUT_FIELD)), request);
+        ProtoBinder.STRICT.bindFields(removeFields(fields, listRequestFields()), request);
         if (builders.get(1) instanceof Command.Builder command) {
             ProtoBinder.STRICT.bindFields(removeFields(fields, COMMAND_FIELDS), command);
             // Protobuf cannot tell an absent list from an empty one, which removes the windows.
@@ -110,6 +118,9 @@ public record AdminRoute(String method, PathTemplate path, List<String> fieldPat
                                     .getUpdateSettings()
                                     .getSchedule()
                                     .getTimeZone()));
+        }
+        if (request.hasJobSecrets()) {
+            fields.put(SECRETS_FIELD, ProtoTrees.toTree(request.getJobSecrets()));
         }
         if (request.getTimeoutMs() > 0) {
             fields.put(TIMEOUT_FIELD, request.getTimeoutMs());

@@ -74,6 +74,7 @@ final class JsonSchemas {
             case FIXED64 -> createObject("type", "string", "pattern", "^[0-9a-fA-F]{16}$");
             case BOOL -> createObject("type", "boolean");
             case STRING -> createObject("type", "string");
+            case BYTES -> createObject("type", "string", "contentEncoding", "base64");
             case ENUM ->
                 createObject(
                         "type",

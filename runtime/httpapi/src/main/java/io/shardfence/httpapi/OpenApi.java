@@ -101,7 +101,8 @@ public final class OpenApi {
             AdminRoute.COMMAND_FIELDS.forEach(
                     name -> fields.add(Command.getDescriptor().findFieldByName(name)));
         }
-        fields.add(AdminRequest.getDescriptor().findFieldByName(AdminRoute.TIMEOUT_FIELD));
+        route.listRequestFields()
+                .forEach(name -> fields.add(AdminRequest.getDescriptor().findFieldByName(name)));
         Input input = new Input(describeFields(fields), new ArrayList<>(route.requiredFields()));
         if (hasKinds) {
             input.properties().put(AdminRoute.KIND_FIELD, createObject("const", route.getKind()));

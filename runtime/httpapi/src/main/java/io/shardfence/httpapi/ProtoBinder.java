@@ -2,12 +2,14 @@ package io.shardfence.httpapi;
 
 import static io.shardfence.httpapi.InvalidInputException.quoteInput;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -69,6 +71,7 @@ public enum ProtoBinder {
             case FIXED64 -> Long.valueOf(convertPosition(field, value));
             case BOOL -> convertBoolean(field, value);
             case STRING -> convertString(field, value);
+            case BYTES -> convertBytes(field, value);
             case ENUM -> convertEnum(field, value);
             case MESSAGE -> {
                 if (!(value instanceof Map<?, ?> tree)) {
@@ -78,6 +81,16 @@ public enum ProtoBinder {
             }
             default -> throw new IllegalStateException(field.getFullName() + " has no JSON form");
         };
+    }
+
+    /** The error omits the value, which may be a key. */
+    private ByteString convertBytes(FieldDescriptor field, @Nullable Object value) {
+        String text = convertString(field, value);
+        try {
+            return ByteString.copyFrom(Base64.getDecoder().decode(text));
+        } catch (IllegalArgumentException e) {
+            throw new InvalidInputException("field '" + field.getName() + "' must be Base64");
+        }
     }
 
     private long convertInteger(FieldDescriptor field, @Nullable Object value, long maximum) {

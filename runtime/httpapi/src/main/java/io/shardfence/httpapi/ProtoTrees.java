@@ -1,5 +1,6 @@
 package io.shardfence.httpapi;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
@@ -9,6 +10,7 @@ import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.wire.CommandReply;
 import io.shardfence.protocol.wire.Outcome;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -72,6 +74,7 @@ public final class ProtoTrees {
     private static Object convertValue(FieldDescriptor field, Object value) {
         return switch (field.getType()) {
             case FIXED64 -> Positions.formatHex((Long) value);
+            case BYTES -> Base64.getEncoder().encodeToString(((ByteString) value).toByteArray());
             case ENUM -> formatEnum((EnumValueDescriptor) value);
             default -> value;
         };

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
@@ -199,6 +200,7 @@ class AdminRoutesTest {
             case FIXED64 -> Long.valueOf(random.nextLong());
             case BOOL -> random.nextBoolean();
             case STRING -> createText(random);
+            case BYTES -> ByteString.copyFromUtf8(createText(random));
             case ENUM ->
                 field.getEnumType()
                         .getValues()

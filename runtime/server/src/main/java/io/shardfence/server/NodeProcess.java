@@ -10,6 +10,7 @@ import io.shardfence.coordinator.state.CoordinatorRules;
 import io.shardfence.protocol.env.BackupWorkers;
 import io.shardfence.protocol.env.DamagedKeysException;
 import io.shardfence.protocol.env.Environment;
+import io.shardfence.protocol.env.LoadWorkers;
 import io.shardfence.protocol.env.LogStore;
 import io.shardfence.protocol.env.OutdatedStateException;
 import io.shardfence.protocol.env.StateStore;
@@ -44,9 +45,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,7 +63,7 @@ public final class NodeProcess {
     private final NodeEntry node;
     private final boolean bootstrap;
     private final Runnable onFormed;
-    private final BiFunction<Executor, Supplier<Topology>, BackupWorkers> workersFactory;
+    private final Function<Executor, Workers> workersFactory;
     private final CompletableFuture<EventLoopRuntime> runtimeFuture = new CompletableFuture<>();
 
     private volatile @Nullable DamagedStoreFiles storeReplacement;
@@ -72,12 +72,15 @@ public final class NodeProcess {
     /** What SIGTERM or an exit runs. A node that is starting has nothing to hand over, and recovers as after a crash. */
     private volatile Runnable shutdownAction = () -> haltProcess(0);
 
+    /** The threads that use repositories. Their module is above this one. */
+    public record Workers(BackupWorkers backups, LoadWorkers loads) {}
+
     private NodeProcess(
             ClusterFile file,
             NodeEntry node,
             boolean bootstrap,
             Runnable onFormed,
-            BiFunction<Executor, Supplier<Topology>, BackupWorkers> workersFactory) {
+            Function<Executor, Workers> workersFactory) {
         this.workersFactory = workersFactory;
         this.onFormed = onFormed;
         this.file = file;
@@ -91,7 +94,7 @@ public final class NodeProcess {
      *
      * @param bootstrap whether a coordinator without a replica founds the coordinator group
      * @param onFormed runs once, on another thread, when a coordinator has applied an entry of the cluster's log
-     * @param workersFactory creates a server's backup workers, given the executor of its logic thread and its topology
+     * @param workersFactory creates a server's workers, given the executor of its logic thread
      * @throws ConfigException if the cluster file or the credentials do not allow the node to start
      */
     public static void run(
@@ -99,7 +102,7 @@ public final class NodeProcess {
             String nodeName,
             boolean bootstrap,
             Runnable onFormed,
-            BiFunction<Executor, Supplier<Topology>, BackupWorkers> workersFactory) {
+            Function<Executor, Workers> workersFactory) {
         NodeProcess process = new NodeProcess(file, file.getNode(nodeName), bootstrap, onFormed, workersFactory);
         process.checkBootstrap();
         PlatformCheck.checkPlatform();
@@ -222,7 +225,9 @@ public final class NodeProcess {
                 client.setTopology(topology);
                 groupSize.onTopology(topology);
             });
-            server.setBackupWorkers(workersFactory.apply(runtime, server::getTopology));
+            Workers workers = workersFactory.apply(runtime);
+            server.setBackupWorkers(workers.backups());
+            server.setLoadWorkers(workers.loads());
 
             runtime.addEndpoint(server);
             server.enableStoreReplacement(replacement);

@@ -7,6 +7,7 @@ import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.KeyValueStore.FailureRecord;
 import io.shardfence.protocol.env.StateStore;
 import io.shardfence.protocol.env.StoreSnapshot;
+import io.shardfence.protocol.env.TableOutput;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -347,6 +348,11 @@ public final class FakeStateStore implements StateStore {
 
     byte[] applyReadFault(byte[] key, byte[] value) {
         return readFault == null ? value : readFault.apply(key, value);
+    }
+
+    @Override
+    public TableOutput openTableOutput() {
+        return new FakeTableOutput(getTableFiles());
     }
 
     @Override

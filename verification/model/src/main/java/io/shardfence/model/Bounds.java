@@ -112,6 +112,8 @@ enum Bounds {
     BACKUP_CUT(Specification.CUT, "maxFaults = 2"),
     DONOR_ROLLBACK(Specification.HISTORY, "rollbackCount = 1"),
     THREE_RESTORERS(RESTORE, "mayAbandon = true"),
+    RESTORE_JOB(Specification.LOAD, "imports = false"),
+    IMPORT_JOB(Specification.LOAD, "imports = true; maxWrites = 2; maxCuts = 2"),
     TWO_SPLITS(Specification.SPLIT, "maxMoves = 2"),
 
     DEEP_THREE_MOVES(PROTOCOL_WITH_THREE_MOVES, "maxTerm = 3; maxDelayedDirectives = 0"),

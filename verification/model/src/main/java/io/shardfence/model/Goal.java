@@ -48,6 +48,8 @@ enum Goal {
     COPY_RESUMES_AFTER_ROLLBACK(Bounds.DONOR_ROLLBACK, "CopyResumesAfterRollback"),
     INCREMENT_FOLLOWS_ROLLBACK(Bounds.DONOR_ROLLBACK, "IncrementFollowsRollback"),
     RESUMED_RESTORE_FINISHES(Bounds.THREE_RESTORERS, "ResumedRestoreFinishes"),
+    DISCARDED_RESTORE_FINISHES(Bounds.RESTORE_JOB, "DiscardedRestoreFinishes"),
+    MERGED_IMPORT_COMMITS(Bounds.IMPORT_JOB, "MergedImportCommits"),
     SPLIT_ENDS_PREPARED_MOVE(Bounds.CONCURRENT_MOVES, "SplitEndsPreparedMove"),
     WRITTEN_QUARTER_MOVES(Bounds.TWO_SPLITS, "WrittenQuarterMoves"),
     SHARD_SKIPS_SPLIT(Bounds.TWO_SPLITS, "ShardSkipsSplit"),

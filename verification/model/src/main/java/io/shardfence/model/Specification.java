@@ -33,6 +33,7 @@ enum Specification {
     SLOTS("slots.pml", "SEGMENTS 2"),
     CUT("cut.pml", "ATTEMPTS 2"),
     HISTORY("history.pml", "MAX_INDEX 5"),
+    LOAD("load.pml", "SEGMENTS 2"),
     SPLIT("split.pml", "MOVES 3"),
     RESTORE("restore.pml", "RESTORERS 3");
 

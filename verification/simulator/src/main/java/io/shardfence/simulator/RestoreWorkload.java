@@ -7,16 +7,22 @@ import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CoordinatorAction;
+import io.shardfence.protocol.wire.Job;
+import io.shardfence.protocol.wire.JobState;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.RestoreRecord;
+import io.shardfence.protocol.wire.RestoreStage;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.RowCursor;
+import io.shardfence.protocol.wire.ShardEntry;
+import io.shardfence.shard.state.ShardState;
 import io.shardfence.simulator.cluster.ClusterObserver;
 import io.shardfence.simulator.cluster.Draws;
 import io.shardfence.simulator.cluster.SimulatedClient;
 import io.shardfence.simulator.cluster.SimulatedCluster;
 import io.shardfence.simulator.cluster.SimulatedNode;
+import io.shardfence.simulator.cluster.Timeline;
 import io.shardfence.simulator.cluster.Violation;
 import io.shardfence.simulator.workload.CommandGenerator;
 import io.shardfence.simulator.workload.RestoreProbe;
@@ -25,12 +31,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 
 /**
- * Restores that are killed, resumed and overtaken, beside users, reshards and new shards. Users must get no answer from
+ * Restores that are killed, aborted, discarded, resumed and overtaken, beside users, reshards and new shards. Users must get no answer from
  * the first loaded row until the end, and afterwards see every loaded row, and none that they have deleted.
  */
 final class RestoreWorkload implements ClusterObserver {
@@ -43,11 +49,15 @@ final class RestoreWorkload implements ClusterObserver {
     private final SimulatedCluster cluster;
     private final RandomGenerator random;
     private final CommandGenerator commands;
+    private final MemorySource source;
     private final List<Row> rows;
     private final List<SimulatedClient> users = new ArrayList<>();
     private final Set<Row> loadedRows = new LinkedHashSet<>();
     private final Set<Row> possiblyDeletedRows = new LinkedHashSet<>();
     private final Set<Row> deletedRows = new LinkedHashSet<>();
+    private final Set<String> abortedJobs = new TreeSet<>();
+    private String lastJobId = "";
+    private boolean hasLoadingBegun;
     private boolean finished;
     private boolean abandoned;
     private boolean stopped;
@@ -57,20 +67,14 @@ final class RestoreWorkload implements ClusterObserver {
         cluster = simulation.getCluster();
         random = cluster.getScheduler().createRandom();
         commands = new CommandGenerator(cluster, simulation.getRecorder(), random);
-        rows = IntStream.range(0, random.nextInt(20, 120))
-                .mapToObj(index -> Row.newBuilder()
-                        .setKey(ByteString.copyFromUtf8("restored-" + index))
-                        .setValue(ByteString.copyFromUtf8("value-" + index))
-                        .build())
-                .sorted((first, second) ->
-                        Long.compareUnsigned(Positions.hashKey(first.getKey()), Positions.hashKey(second.getKey())))
-                .toList();
+        source = new MemorySource(cluster, random, "restored");
+        rows = source.getRows();
         users.add(cluster.startClient());
         users.add(cluster.startClient());
         cluster.addObserver(this);
         runNextUserRequest();
-        runNextCommand();
         runNextRestorer();
+        runNextCommand();
     }
 
     @Override
@@ -78,17 +82,54 @@ final class RestoreWorkload implements ClusterObserver {
         if (accepted
                 && action.hasConfigure()
                 && action.getEffects().getOutcomes(0).getOutcome().getStatus() == OutcomeStatus.OUTCOME_STATUS_OK) {
-            finished |= action.getConfigure().hasFinishRestore();
             abandoned |= action.getConfigure().hasAbandonRestore();
+        }
+        Job job = action.getEffects().getJob().getJob();
+        if (job.getKind().equals("restore") && job.getState() == JobState.JOB_STATE_ABORTED) {
+            cluster.hitProbe(RestoreProbe.RESTORE_JOB_ABORTED);
+            abortedJobs.add(job.getId());
+        } else if (job.getKind().equals("restore")
+                && job.getFailure().getStatus() == OutcomeStatus.OUTCOME_STATUS_REJECTED) {
+            throw new Violation("LoadIsComplete", Timeline.formatMessage(job));
+        }
+        if (accepted && action.getJobStep().getCommits()) {
+            if (abortedJobs.contains(action.getJobStep().getJob()) || loadedRows.size() != rows.size()) {
+                throw new Violation(
+                        "LoadIsComplete",
+                        "job " + action.getJobStep().getJob() + " committed with " + loadedRows.size() + " of "
+                                + rows.size() + " rows, after the aborts of " + abortedJobs);
+            }
+            finished = true;
         }
         if (isFenced() && action.getEffects().getCommittedMovesCount() > 0) {
             cluster.hitProbe(RestoreProbe.CHUNK_MOVED_DURING_RESTORE);
         }
     }
 
+    @Override
+    public void onShardEntry(SimulatedNode node, ShardState state, ShardEntry entry, boolean accepted) {
+        boolean discards = entry.getDirective().getRestore().getStage() == RestoreStage.RESTORE_STAGE_DISCARDING;
+        boolean commits = entry.getLoadStep().getCommittedCopyId() != 0;
+        if (!accepted || !(discards || commits)) {
+            return;
+        }
+        for (Row row : rows) {
+            int chunk = state.getSpace().getChunk(Positions.hashKey(row.getKey()));
+            if (state.getOwnership().findOwnedExtent(chunk) == null) {
+                continue;
+            } else if (discards) {
+                loadedRows.remove(row);
+            } else if (chunk < state.getLoads().getProgress().getNextChunk()) {
+                hasLoadingBegun = true;
+                loadedRows.add(row);
+            }
+        }
+    }
+
     /** Runs when all faults have ended. It finishes or abandons the restore, and then reads every row. */
     void endRestore() {
         stopped = true;
+        source.endFaults();
         simulation.startCluster();
         boolean abandons = Draws.drawChance(random, 0.25);
         simulation.waitWhile(() -> {
@@ -98,8 +139,11 @@ final class RestoreWorkload implements ClusterObserver {
                 simulation.runCommand(Commands.createRestoreAbandon(
                         simulation.getRecorder().createCommandId("abandon"), latest.getVersion()));
             } else if (!finished && !abandoned) {
-                Restorer restorer = startRestorer();
-                simulation.waitUntil("a restore ended", restorer::hasEnded);
+                if (simulation.readStatus().getActiveJobsList().stream()
+                        .noneMatch(job -> job.getKind().equals("restore"))) {
+                    Restorer restorer = startRestorer(false);
+                    simulation.waitUntil("a restore began its job", restorer::hasEnded);
+                }
             }
             return finished || abandoned ? Optional.empty() : Optional.of("the restore has not ended: " + latest);
         });
@@ -113,25 +157,30 @@ final class RestoreWorkload implements ClusterObserver {
 
     private void runNextRestorer() {
         if (!stopped) {
-            Restorer restorer = startRestorer();
+            Restorer restorer = startRestorer(random.nextInt(4) == 0);
             if (random.nextBoolean()) {
-                cluster.getScheduler().schedule(random.nextLong(MAX_RESTORER_INTERVAL_MS), restorer::kill);
+                cluster.getScheduler()
+                        .schedule(Draws.drawLogUniform(random, 1, MAX_RESTORER_INTERVAL_MS), restorer::kill);
             }
             cluster.getScheduler().schedule(random.nextLong(MAX_RESTORER_INTERVAL_MS), this::runNextRestorer);
         }
     }
 
-    private Restorer startRestorer() {
-        return new Restorer(simulation, random, rows, loadedRows::add);
+    private Restorer startRestorer(boolean discards) {
+        Restorer restorer = new Restorer(simulation, source, discards);
+        lastJobId = restorer.getJobId();
+        return restorer;
     }
 
     private void runNextCommand() {
         if (!stopped) {
-            Optional<Command> command = switch (random.nextInt(3)) {
+            Optional<Command> command = switch (random.nextInt(4)) {
                 case 0 -> commands.drawShardAddition();
                 case 1 ->
                     Optional.of(
                             Commands.createStartByHold(simulation.getRecorder().createCommandId("start"), "default"));
+                case 2 ->
+                    Optional.of(Commands.createAbort(simulation.getRecorder().createCommandId("abort"), lastJobId));
                 default -> Optional.of(commands.drawReshard());
             };
             command.ifPresent(drawn -> simulation.getOperator().sendCommand(drawn, TIMEOUT_MS, reply -> {}));
@@ -142,7 +191,7 @@ final class RestoreWorkload implements ClusterObserver {
     /** Users write only after the first loaded row, because a restore needs an empty cluster. */
     private void runNextUserRequest() {
         Row row = Draws.pickOne(random, rows);
-        int choice = loadedRows.isEmpty() ? 0 : random.nextInt(10);
+        int choice = hasLoadingBegun ? random.nextInt(10) : 0;
         if (choice == 9) {
             scanKeys(row);
         } else if (choice == 8 && (finished || random.nextInt(10) == 0)) {
@@ -158,7 +207,7 @@ final class RestoreWorkload implements ClusterObserver {
 
     private void sendOperation(OperationKind kind, Row row, Consumer<DataResult> callback) {
         boolean wasFenced = isFenced();
-        boolean hadLoadingBegun = !loadedRows.isEmpty();
+        boolean hadLoadingBegun = hasLoadingBegun;
         boolean wasDeleted = deletedRows.contains(row);
         boolean isDelete = kind == OperationKind.OPERATION_KIND_DELETE;
         boolean wasLoaded = loadedRows.contains(row);
@@ -175,7 +224,8 @@ final class RestoreWorkload implements ClusterObserver {
                         ? wasDeleted
                                 || (kind == OperationKind.OPERATION_KIND_GET
                                         && !result.value().equals(row.getValue()))
-                        : (wasLoaded || (hadLoadingBegun && finished)) && !possiblyDeletedRows.contains(row);
+                        : ((wasLoaded && loadedRows.contains(row)) || (hadLoadingBegun && finished))
+                                && !possiblyDeletedRows.contains(row);
                 if (isWrong) {
                     throw new Violation("RestoredRowsAreExact", description);
                 }
@@ -210,6 +260,6 @@ final class RestoreWorkload implements ClusterObserver {
     }
 
     private boolean isFenced() {
-        return !loadedRows.isEmpty() && !finished && !abandoned;
+        return hasLoadingBegun && !finished && !abandoned;
     }
 }

@@ -35,7 +35,7 @@ public final class SeededRun {
     /** In one seed of this many, writes to the state store take time, so that turns reach their time limits. */
     private static final int SLOW_STORE_SEED_INTERVAL = 5;
 
-    /** One seed of this many restores a backup, instead of running the ordinary workload. */
+    /** One seed of this many restores a backup or imports rows, instead of running the ordinary workload. */
     private static final int RESTORE_SEED_INTERVAL = 29;
 
     /** In one seed of this many, the load reaches the limits of the queues. */
@@ -167,11 +167,13 @@ public final class SeededRun {
     }
 
     private void runRestore(FaultInjector faults) {
-        RestoreWorkload restore = new RestoreWorkload(simulation);
+        Runnable finalPhase = seed / RESTORE_SEED_INTERVAL % 2 == 0
+                ? new RestoreWorkload(simulation)::endRestore
+                : new ImportWorkload(simulation)::endImport;
         faults.start();
         simulation.getScheduler().runFor(Draws.drawLogUniform(random, 2_000, 20_000));
         faults.stop();
-        restore.endRestore();
+        finalPhase.run();
     }
 
     /** Without operators, whose stops would abort them, moves stall until the coordinator gives up on them. */

@@ -2,6 +2,7 @@ package io.shardfence.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardfence.shard.state.ShardProbe;
 import io.shardfence.simulator.cluster.RuleSet;
 import io.shardfence.simulator.workload.RestoreProbe;
 import java.util.List;
@@ -9,7 +10,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class RestoreSeedsTest {
-    private static final int SEED_COUNT = 60;
+    private static final int SEED_COUNT = 120;
 
     @Test
     void restoreSeedsPassAndHitEveryRestoreProbe() {
@@ -24,6 +25,10 @@ class RestoreSeedsTest {
                         .as("seed %d", result.seed())
                         .isEmpty());
         assertThat(results.stream().<Object>flatMap(result -> result.probeCounts().keySet().stream()))
-                .containsAll(List.of(RestoreProbe.values()));
+                .containsAll(List.of(RestoreProbe.values()))
+                .contains(
+                        ShardProbe.SEGMENT_SWITCHED_WITH_ROWS,
+                        ShardProbe.SEGMENT_MERGED,
+                        ShardProbe.LOADED_TABLE_ENDED_EARLY);
     }
 }

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.Stream;
 
 /** Decides from the latest reports whether a job fits on the disks. The leader logs the answer with the command. */
@@ -53,6 +54,24 @@ public record CapacityCheck(LeaderContext context, ShardLoads loads) {
             return Optional.empty();
         }
         return command.hasDrain() ? checkDrain(command.getDrain().getShard()) : checkReshard(plan);
+    }
+
+    /** {@code tableByteCount} is one replica of the rows that {@code command} is to spread evenly over all chunks. */
+    public Optional<String> findLoadRefusal(Command command, long tableByteCount) {
+        ClusterState state = context.state();
+        if (state.commands.isRecorded(command)) {
+            return Optional.empty();
+        }
+        Int2LongLinkedOpenHashMap bytesByServer = new Int2LongLinkedOpenHashMap();
+        for (int shard = 0; shard < state.getTopology().getShardsCount(); shard++) {
+            long byteCount = (long) ((double) tableByteCount
+                    * state.map.getChunkCount(shard)
+                    / state.getTopology().getChunkCount());
+            getReplicas(shard).forEach(server -> bytesByServer.addTo(server, byteCount));
+        }
+        DiskSpace space = loads.createDiskSpace();
+        return checkRooms(
+                listRooms(space, server -> space.getTransferLimit(server, DiskSpace.HARD_LIMIT)), bytesByServer, "");
     }
 
     /** Keeps other moves and jobs from taking the room of an admitted reshard until its copies exist. The result releases it. */
@@ -92,28 +111,36 @@ public record CapacityCheck(LeaderContext context, ShardLoads loads) {
     /** The donors keep their rows until the commit, so a server needs room for all that it receives. */
     private Optional<String> checkReshard(JobPlan plan) {
         DiskSpace space = loads.createDiskSpace();
-        Int2LongMap bytesByServer = estimateReceivedBytes(plan);
-        for (Room room : listRooms(space)) {
+        return checkRooms(listRooms(space), estimateReceivedBytes(plan), " before any donor deletes a row");
+    }
+
+    private Optional<String> checkRooms(List<Room> rooms, Int2LongMap bytesByServer, String qualifier) {
+        for (Room room : rooms) {
             long neededBytes = room.servers.stream()
                     .mapToLong(server -> bytesByServer.get(server.intValue()))
                     .sum();
             if (neededBytes > room.byteCount) {
                 return Optional.of("the job does not fit: " + describeServers(room.servers)
                         + " would receive about " + formatBytes(neededBytes)
-                        + " before any donor deletes a row, and has room for " + formatBytes(room.byteCount));
+                        + qualifier + ", and has room for " + formatBytes(room.byteCount));
             }
         }
         return Optional.empty();
     }
 
     private List<Room> listRooms(DiskSpace space) {
+        return listRooms(space, server -> DiskSpace.HARD_LIMIT);
+    }
+
+    private List<Room> listRooms(DiskSpace space, IntToDoubleFunction getLimit) {
         return Stream.concat(
                         context.state().getTopology().getNodesList().stream()
                                 .map(node -> new Room(
                                         List.of(node.getId()),
-                                        space.getServerRoom(node.getId(), DiskSpace.HARD_LIMIT))),
+                                        space.getServerRoom(node.getId(), getLimit.applyAsDouble(node.getId())))),
                         space.listSharedDisks().stream()
-                                .map(servers -> new Room(servers, space.getSharedRoom(servers, DiskSpace.HARD_LIMIT))))
+                                .map(servers -> new Room(
+                                        servers, space.getSharedRoom(servers, getLimit.applyAsDouble(servers.get(0))))))
                 .toList();
     }
 

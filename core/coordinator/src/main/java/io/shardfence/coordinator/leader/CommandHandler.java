@@ -15,6 +15,7 @@ import io.shardfence.coordinator.placement.ReplicaMoveSupervisor;
 import io.shardfence.coordinator.query.UpgradeQueries;
 import io.shardfence.coordinator.repository.RepositoryJobs;
 import io.shardfence.coordinator.state.CommandActions;
+import io.shardfence.coordinator.state.LoadJobActions;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.env.DeferredTask;
@@ -24,9 +25,11 @@ import io.shardfence.protocol.wire.Blocker;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CommandReply;
 import io.shardfence.protocol.wire.CoordinatorAction;
+import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.RestoreStage;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.Topology;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
@@ -180,6 +183,15 @@ final class CommandHandler {
                             capacity.findRefusal(action.getBeginJob()).orElse(""))
                     .build();
         }
+        long loadedByteCount = command.getBeginRestore().getStage() == RestoreStage.RESTORE_STAGE_CHECKING
+                ? command.getBeginRestore().getTableByteCount()
+                : command.getBeginRepositoryJob().getImport().getTableByteCount();
+        if (loadedByteCount > 0) {
+            return action.toBuilder()
+                    .setCapacityRefusal(
+                            capacity.findLoadRefusal(command, loadedByteCount).orElse(""))
+                    .build();
+        }
         if (command.hasFinalizeUpgrade()) {
             return action.toBuilder()
                     .setUpgradeCheck(new UpgradeQueries(context).checkUpgrade())
@@ -265,7 +277,9 @@ final class CommandHandler {
         Command command = call.getRequest().getCommand();
         boolean waits = switch (command.getKindCase()) {
             case STOP -> command.getStop().getWaitCleanup() && reply.getSafeToSnapshot();
-            case ABORT -> command.getAbort().getWaitCleanup();
+            case ABORT ->
+                command.getAbort().getWaitCleanup()
+                        || isImport(command.getAbort().getJob());
             case RECORD_BACKUP -> command.getRecordBackup().getEvent() == BackupEvent.BACKUP_EVENT_BEGIN;
             case BEGIN_RESTORE, FINISH_RESTORE, ABANDON_RESTORE, FINALIZE_UPGRADE -> true;
             default -> false;
@@ -279,6 +293,12 @@ final class CommandHandler {
         }
         cleaningCalls.put(call, new Cleanup(reply.getReplayed(), sequences));
         return true;
+    }
+
+    /** A shard imports rows until it has a list without the load. */
+    private boolean isImport(String jobId) {
+        Job job = context.state().jobs.findJob(jobId);
+        return job != null && job.getKind().equals(LoadJobActions.IMPORT_KIND);
     }
 
     private boolean awaitsReplicas(AdminCall call) {

@@ -269,6 +269,8 @@ public final class Leader implements StateListener {
                 || request.hasPlan()
                 || request.hasNodePlan()
                 || command.hasReshard()
+                || command.getBeginRestore().getTableByteCount() > 0
+                || command.getBeginRepositoryJob().hasImport()
                 || command.hasDrain()
                 || command.hasAddShards()
                 || !command.getChangeNode().getRemove().isEmpty();

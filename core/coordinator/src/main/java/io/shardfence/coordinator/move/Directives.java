@@ -52,6 +52,7 @@ final class Directives {
         } else if (restore.getVersion() > 0) {
             directive.getRestoreBuilder().setVersion(restore.getVersion()).setState(restore.getState());
         }
+        context.state().loads.findDirective().ifPresent(directive::setLoad);
         copies.forEach(tracked -> directive.addCopies(createCopyDirective(tracked, shard)));
         return directive.build();
     }

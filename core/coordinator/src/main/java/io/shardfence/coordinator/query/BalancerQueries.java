@@ -71,6 +71,8 @@ public record BalancerQueries(
         }
         if (context.state().restores.isUnfinished()) {
             return Optional.of("the end of the restore");
+        } else if (context.state().loads.barsMoves()) {
+            return Optional.of("the end of the import");
         }
         if (opener.getSlotCount("") > 0) {
             return WaitReasons.explainMoves(copies)

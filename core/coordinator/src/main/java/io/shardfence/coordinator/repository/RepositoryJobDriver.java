@@ -10,6 +10,9 @@ public interface RepositoryJobDriver {
     /** Runs at each tick and after each applied entry, while {@link RunningJob#canAdvance} is true. */
     void advanceJob();
 
+    /** Runs in place of {@link #advanceJob} otherwise. It may fail the job, and must log nothing else. */
+    default void onBlocked() {}
+
     /**
      * Runs at each tick after the job has ended during this leadership, until it returns true. A failover skips it, so no safety rule may
      * depend on it.

@@ -79,6 +79,7 @@ public final class RepositoryJobs {
 
     private RepositoryJobDriver createDriver(RunningJob job) {
         return switch (job.getRecord().getCommand().getSpecCase()) {
+            case RESTORE, IMPORT -> new LoadJobDriver(job);
             case BACKUP, VERIFY, PRUNE, SPEC_NOT_SET ->
                 () -> job.failJob(Outcomes.createRejected("this version has no driver for the job"));
         };
@@ -101,6 +102,8 @@ public final class RepositoryJobs {
             });
             if (run.job().canAdvance()) {
                 run.driver().advanceJob();
+            } else {
+                run.driver().onBlocked();
             }
         }
         runsByJob.values().removeIf(run -> !neededJobs.contains(run.job().getId()) && cleanUp(run));

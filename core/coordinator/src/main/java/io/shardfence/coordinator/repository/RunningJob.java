@@ -162,6 +162,10 @@ public final class RunningJob {
         waitReason = truncateText(reason);
     }
 
+    boolean hasUnappliedStep() {
+        return unappliedCount > 0;
+    }
+
     boolean needsHold(String heldStopId) {
         return stopId.equals(heldStopId);
     }

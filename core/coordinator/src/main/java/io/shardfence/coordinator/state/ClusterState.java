@@ -51,6 +51,7 @@ public final class ClusterState implements CoordinatorView {
     public final HoldActions holds;
     public final CommandActions commands;
     public final RestoreActions restores;
+    public final LoadJobActions loads;
     public final BackupActions backups;
     public final VolumeActions volumes;
     public final NodeActions nodes;
@@ -103,6 +104,7 @@ public final class ClusterState implements CoordinatorView {
         moves = new MoveActions(this, context, copies, checkpoint);
         jobActions = new JobActions(this, context);
         repositoryJobs = new RepositoryJobActions(this, context);
+        loads = new LoadJobActions(this, context);
         nodes = new NodeActions(this, context);
         splits = new SplitActions(this, context);
         recovery = new RecoveryActions(this, context, checkpoint);
@@ -227,12 +229,15 @@ public final class ClusterState implements CoordinatorView {
         return result;
     }
 
-    /** Returns whether no hold, no end or pause of {@code job} and, for the balancer (""), no restore bars its moves. */
+    /** Returns whether no hold, no load, no end or pause of {@code job} and, for the balancer (""), no restore bars its moves. */
     public boolean canOpenMoves(String job) {
         if (rolledBack || (holds.isHeld() && context.rules.isCoveredByStop(!job.isEmpty(), false))) {
             return false;
         }
         ActiveJob active = jobs.findActive(job);
+        if (loads.barsMoves() && (active == null || !active.isNodeRemoval())) {
+            return false;
+        }
         return job.isEmpty() ? !restores.isUnfinished() : active != null && !active.isPaused();
     }
 

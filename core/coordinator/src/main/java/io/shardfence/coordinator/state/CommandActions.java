@@ -208,7 +208,7 @@ public final class CommandActions {
             case STOP -> state.holds.stop(command, action);
             case START -> state.holds.start(command, action);
             case RESHARD, DRAIN -> state.jobActions.beginJob(command, action);
-            case BEGIN_REPOSITORY_JOB -> state.repositoryJobs.beginJob(command);
+            case BEGIN_REPOSITORY_JOB -> state.repositoryJobs.beginJob(command, action.getCapacityRefusal());
             case ABORT -> state.jobActions.abort(command, action);
             case UPDATE_JOB -> state.jobActions.updateJob(command.getUpdateJob());
             case UPDATE_SETTINGS -> state.updateSettings(command.getUpdateSettings(), command.getKeepWindows());
@@ -219,7 +219,7 @@ public final class CommandActions {
             case DOMAIN_MAINTENANCE -> state.nodes.setMaintenance(command.getDomainMaintenance());
             case ADD_SHARDS ->
                 state.membership.addShards(command.getAddShards().getCount(), action.getSilentServersList());
-            case BEGIN_RESTORE -> state.restores.beginRestore(command);
+            case BEGIN_RESTORE -> state.restores.beginRestore(command, action.getCapacityRefusal());
             case FINISH_RESTORE -> state.restores.finishRestore(command);
             case ABANDON_RESTORE -> state.restores.abandonRestore(command);
             case RECORD_BACKUP -> state.backups.recordBackup(command.getRecordBackup(), action.getRowMarker());

@@ -144,6 +144,9 @@ final class JobActions {
             return Outcomes.createRejected(
                     "job " + id + " rebuilds replicas, which only `balancer set --server-rate` limits");
         }
+        if (update.getPaused() && LoadJobActions.isLoad(active.repositoryJob.getCommand())) {
+            return Outcomes.createRejected("job " + id + " cannot be paused; abort it, and repeat its command later");
+        }
         if (active.isRepositoryJob()
                 && (update.hasBytesPerSecond() || update.hasMaxConcurrentMoves() || update.hasLatencyBudgetUs())) {
             return Outcomes.createRejected(

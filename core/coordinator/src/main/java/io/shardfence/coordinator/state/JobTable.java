@@ -96,6 +96,9 @@ public final class JobTable {
                 .build();
         activeJobs.remove(job.getId());
         chunkJobs.remove(job.getId());
+        if (LoadJobActions.isLoad(job.repositoryJob.getCommand())) {
+            context.listener.onSettingsChanged();
+        }
         records.update(job.getId(), job.job);
         context.traceEffect(effects -> effects.setJob(job.toRecord()));
     }

@@ -13,6 +13,7 @@ import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.RepositoryJobRecord;
 import java.util.BitSet;
 import java.util.Locale;
+import java.util.Optional;
 
 /** Begins repository jobs, and applies the steps of their drivers. The log's order decides between an abort and the step that commits. */
 final class RepositoryJobActions {
@@ -31,13 +32,20 @@ final class RepositoryJobActions {
         this.context = context;
     }
 
-    Outcome beginJob(Command command) {
+    Outcome beginJob(Command command, String capacityRefusal) {
         if (state.jobs.isBarred(command.getId())) {
             return JobActions.createBarredOutcome(command.getId());
         } else if (state.jobs.listRepositoryJobs().size() >= MAX_ACTIVE_COUNT) {
             return Outcomes.createRetryable(MAX_ACTIVE_COUNT + " repository jobs are already active");
         }
         BeginRepositoryJobCommand begin = command.getBeginRepositoryJob();
+        if (LoadJobActions.isLoad(begin)) {
+            Optional<String> refusal = state.loads.findRefusal(begin, capacityRefusal);
+            if (refusal.isPresent()) {
+                return Outcomes.createRejected(refusal.get());
+            }
+            state.loads.dropCopies();
+        }
         Job.Builder job = Job.newBuilder()
                 .setId(command.getId())
                 .setKind(begin.getSpecCase().name().toLowerCase(Locale.ROOT))
@@ -77,11 +85,15 @@ final class RepositoryJobActions {
                 job.addNotices(notice);
             }
         }
-        if (step.getCommits() && record.getCommitTimeUs() == 0) {
+        boolean commits = step.getCommits() && record.getCommitTimeUs() == 0;
+        if (commits) {
             record.setCommitTimeUs(context.timeUs);
         }
         active.repositoryJob = record.build();
         active.job = job.build();
+        if (commits) {
+            state.loads.onJobCommitted(active);
+        }
         if (step.hasResult()) {
             active.job = job.clearStage().setResult(step.getResult()).build();
             state.jobs.endJob(active, JobState.JOB_STATE_COMMITTED);

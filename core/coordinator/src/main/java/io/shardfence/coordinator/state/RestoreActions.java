@@ -32,7 +32,11 @@ public final class RestoreActions {
         return Restores.isUnfinished(record);
     }
 
-    Outcome beginRestore(Command command) {
+    boolean isDiscarding() {
+        return isUnfinished() && record.getStage() == RestoreStage.RESTORE_STAGE_DISCARDING;
+    }
+
+    Outcome beginRestore(Command command, String capacityRefusal) {
         BeginRestoreCommand begin = command.getBeginRestore();
         if (begin.getExpectedVersion() != record.getVersion()) {
             return rejectVersion(begin.getExpectedVersion());
@@ -41,7 +45,14 @@ public final class RestoreActions {
             return Outcomes.createRejected("the restore of another backup, " + record.getSource()
                     + ", is unfinished; resume it with that backup, or run `shardfence restore --discard`");
         }
-        // Rows of a moving chunk cannot be loaded in batches.
+        ActiveJob loading = state.loads.findLoadingJob();
+        if (loading != null && !isUnfinished()) {
+            return Outcomes.createRejected("job " + loading.getId() + " is importing rows");
+        } else if (!capacityRefusal.isEmpty()) {
+            return Outcomes.createRejected(capacityRefusal);
+        } else if (begin.getStage() == RestoreStage.RESTORE_STAGE_DISCARDING) {
+            state.loads.dropCopies();
+        }
         state.moves.abortMoves(copy -> copy.getJob().isEmpty());
         RestoreRecord.Builder begun = RestoreRecord.newBuilder()
                 .setState(RestoreState.RESTORE_STATE_UNFINISHED)
@@ -105,6 +116,7 @@ public final class RestoreActions {
                 .setTimeUs(context.timeUs)
                 .setCaller(command.getCaller())
                 .build();
+        state.loads.onRestoreChanged();
         context.listener.onSettingsChanged();
         return Outcomes.createOk().build();
     }

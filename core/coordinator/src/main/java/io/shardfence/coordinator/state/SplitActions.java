@@ -22,7 +22,7 @@ public final class SplitActions {
     /** Returns what bars a split at present, or null. */
     public @Nullable String findBlocker() {
         if (!state.canOpenMoves("")) {
-            return state.holds.isHeld() ? "the release of the holds" : "a finished restore";
+            return state.holds.isHeld() ? "the release of the holds" : "the end of a restore or an import";
         }
         ActiveJob reshard = state.jobs.findReservation(0, Integer.MAX_VALUE);
         if (reshard != null) {

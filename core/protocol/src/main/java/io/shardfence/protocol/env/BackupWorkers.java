@@ -1,6 +1,5 @@
 package io.shardfence.protocol.env;
 
-import io.shardfence.protocol.wire.LoadSlice;
 import io.shardfence.protocol.wire.ProbeRepository;
 import io.shardfence.protocol.wire.RepositoryAccess;
 import io.shardfence.protocol.wire.Row;
@@ -20,8 +19,6 @@ public interface BackupWorkers {
     /** Continues from what any replica has uploaded of the same cut. */
     Scheduler.Cancellable startUpload(
             String backupId, RepositoryAccess repository, CutSource source, Consumer<WorkProgress> listener);
-
-    Scheduler.Cancellable startLoad(String backupId, LoadSlice slice, Consumer<WorkProgress> listener);
 
     Scheduler.Cancellable startProbe(ProbeRepository probe, Consumer<WorkProgress> listener);
 

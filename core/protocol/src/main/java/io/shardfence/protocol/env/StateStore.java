@@ -1,6 +1,7 @@
 package io.shardfence.protocol.env;
 
 import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -69,6 +70,9 @@ public interface StateStore extends KeyValueStore {
 
     /** Returns the files that this store exports to and ingests from. */
     TableFiles getTableFiles();
+
+    /** Begins a table file in memory. Unlike the other methods, any thread may call it. */
+    TableOutput openTableOutput() throws IOException;
 
     /** Paces flushes and compactions. The store exceeds the rate when it must, to avoid a stall or a full disk. */
     void setBackgroundRate(long bytesPerSecond);

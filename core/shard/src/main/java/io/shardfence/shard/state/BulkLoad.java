@@ -14,7 +14,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The LOAD and REPLACE operations. For routing and deduplication each is a write to its first key. */
+/** The LOAD and REPLACE operations, with which releases up to 0.6.2 restored. Their log entries must still apply. For routing and deduplication each is a write to its first key. */
 final class BulkLoad {
     private BulkLoad() {}
 

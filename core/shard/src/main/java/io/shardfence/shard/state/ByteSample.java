@@ -96,6 +96,14 @@ final class ByteSample {
         }
     }
 
+    /** Records the rows that {@code other} has sampled. Repeating it changes nothing. */
+    void addRows(ByteSample other, int maxEntryCount) {
+        raiseLevel(Math.max(level, other.level));
+        for (long entry : other.entries) {
+            setRowSize(entry, (int) (entry & SIZE_MASK), maxEntryCount);
+        }
+    }
+
     /** Records a row's new size, where 0 means no row. Returns whether the sample changed. */
     boolean setRowSize(long keyHash, int rowBytes, int maxEntryCount) {
         long fingerprint = keyHash & ~SIZE_MASK;
@@ -124,10 +132,14 @@ final class ByteSample {
 
     private void limitEntries(int maxEntryCount) {
         while (entries.length > maxEntryCount && level < MAX_LEVEL) {
-            level++;
-            entries = Arrays.stream(entries).filter(this::isSampled).toArray();
-            byteCount = inherited ? byteCount : sumWeights();
+            raiseLevel(level + 1);
         }
+    }
+
+    private void raiseLevel(int newLevel) {
+        level = newLevel;
+        entries = Arrays.stream(entries).filter(this::isSampled).toArray();
+        byteCount = inherited ? byteCount : sumWeights();
     }
 
     private boolean isSampled(long entry) {

@@ -89,12 +89,17 @@ public final class ChunkSamples {
 
     /** Returns whether {@code sample} changed. */
     boolean updateSample(ByteSample sample, byte[] rowKey, byte @Nullable [] value) {
+        return updateSample(sample, rowKey, StoreKeys.getKeyLength(rowKey), value, getMaxEntryCount(samples.size()));
+    }
+
+    /** The user's key is the last {@code keyLength} bytes of {@code rowKey}. Any thread may call it. */
+    static boolean updateSample(
+            ByteSample sample, byte[] rowKey, int keyLength, byte @Nullable [] value, int maxEntryCount) {
         // The storage id is left out, because it differs between donor and recipient.
-        int keyLength = StoreKeys.getKeyLength(rowKey);
         return sample.setRowSize(
                 HASH.hashBytes(rowKey, rowKey.length - keyLength, keyLength),
                 value == null ? 0 : getRowBytes(keyLength, value.length),
-                getMaxEntryCount(samples.size()));
+                maxEntryCount);
     }
 
     /** Divides each chunk's bytes evenly among its {@code factor} parts, until {@link ChunkMeasurement} corrects that. */
@@ -149,6 +154,16 @@ public final class ChunkSamples {
         dirtyChunks.add(sample.getChunk());
     }
 
+    /** Adds the rows of {@code added} to the sample of {@code chunk}, and returns the change in the chunk's size. */
+    long addSample(int chunk, ByteSample added) {
+        ByteSample sample = samples.containsKey(chunk) ? samples.get(chunk) : new ByteSample();
+        long oldByteCount = sample.getByteCount();
+        sample.addRows(added, getMaxEntryCount(samples.size()));
+        putSample(chunk, sample);
+        dirtyChunks.add(chunk);
+        return sample.getByteCount() - oldByteCount;
+    }
+
     void clear(int start, int end) {
         for (int chunk = findOccupied(start); chunk < end; chunk = findOccupied(chunk + 1)) {
             samples.remove(chunk);
@@ -186,7 +201,7 @@ public final class ChunkSamples {
         }
     }
 
-    private static int getMaxEntryCount(int sampleCount) {
+    static int getMaxEntryCount(int sampleCount) {
         return Math.max(
                 MIN_ENTRIES_PER_CHUNK, Math.min(MAX_ENTRIES_PER_CHUNK, MAX_ENTRY_COUNT / Math.max(1, sampleCount)));
     }

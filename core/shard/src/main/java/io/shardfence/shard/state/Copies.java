@@ -8,7 +8,9 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A shard's copies, by id and by chunk. An applied copy is found by id alone, until its move is closed. */
@@ -16,15 +18,30 @@ public final class Copies {
     private final Long2ObjectLinkedOpenHashMap<Copy> copiesById = new Long2ObjectLinkedOpenHashMap<>();
     private final TreeMap<Integer, IndexedRange> rangesByStart = new TreeMap<>();
 
+    /** The segments of a load, oldest first. Their chunks are owned and served, so they are found by id alone. */
+    private final Long2ObjectLinkedOpenHashMap<Copy> segmentsById = new Long2ObjectLinkedOpenHashMap<>();
+
     /** By copy id. Unlike all other state, they differ between replicas. */
     private final Map<Long, CopyGap> gaps = new TreeMap<>();
 
+    /** Returns the copies of moves. */
     public Collection<Copy> getAll() {
         return Collections.unmodifiableCollection(copiesById.values());
     }
 
+    /** Returns the uncommitted segments of the shard's load, oldest first. */
+    public Collection<Copy> getSegments() {
+        return Collections.unmodifiableCollection(segmentsById.values());
+    }
+
+    public Iterable<Copy> getAllWithSegments() {
+        return segmentsById.isEmpty()
+                ? getAll()
+                : Stream.concat(getAll().stream(), getSegments().stream()).toList();
+    }
+
     public @Nullable Copy findById(long copyId) {
-        return copiesById.get(copyId);
+        return (Loads.isSegment(copyId) ? segmentsById : copiesById).get(copyId);
     }
 
     public @Nullable Copy findByChunk(int chunk) {
@@ -61,7 +78,8 @@ public final class Copies {
         return gaps.isEmpty()
                 ? List.of()
                 : gaps.keySet().stream()
-                        .filter(copyId -> copiesById.get(copyId.longValue()).state == CopyState.COPY_STATE_PREPARED)
+                        .filter(copyId ->
+                                Objects.requireNonNull(findById(copyId)).state == CopyState.COPY_STATE_PREPARED)
                         .toList();
     }
 
@@ -89,11 +107,15 @@ public final class Copies {
     }
 
     void saveCheckpoint(ShardCheckpoint.Builder checkpoint) {
-        copiesById.values().forEach(copy -> checkpoint.addCopies(copy.toStored()));
+        getAllWithSegments().forEach(copy -> checkpoint.addCopies(copy.toStored()));
         checkpoint.addAllGaps(gaps.values());
     }
 
     void add(Copy copy) {
+        if (Loads.isSegment(copy.getId())) {
+            segmentsById.put(copy.getId(), copy);
+            return;
+        }
         copiesById.put(copy.getId(), copy);
         if (copy.state != CopyState.COPY_STATE_APPLIED) {
             copy.ranges.forEach(range -> rangesByStart.put(range.getStart(), new IndexedRange(range.getEnd(), copy)));
@@ -105,7 +127,7 @@ public final class Copies {
     }
 
     void remove(Copy copy) {
-        copiesById.remove(copy.getId());
+        (Loads.isSegment(copy.getId()) ? segmentsById : copiesById).remove(copy.getId());
         removeGap(copy.getId());
     }
 

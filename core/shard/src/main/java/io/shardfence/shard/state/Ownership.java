@@ -67,6 +67,19 @@ public final class Ownership {
         return ranges;
     }
 
+    /** Returns the first owned chunk from {@code start}, or -1. */
+    int findOwnedChunk(int start) {
+        if (findOwnedExtent(start) != null) {
+            return start;
+        }
+        for (Extent extent : extents.tailMap(start).values()) {
+            if (extent.owner() == shard) {
+                return extent.start();
+            }
+        }
+        return -1;
+    }
+
     /** Returns the first chunk from {@code start} that is not owned, or {@code limit} if that is lower. */
     public int findOwnedEnd(int start, int limit) {
         return findOwnedEnd(start, limit, Integer.MAX_VALUE);

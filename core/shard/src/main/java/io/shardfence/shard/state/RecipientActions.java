@@ -114,7 +114,8 @@ public final class RecipientActions {
         int firstChunk =
                 state.getSpace().getChunk(gap.getCursor().getScanCursor().getPosition());
         for (ChunkRange chunks : copy.ranges) {
-            if (chunks.getEnd() > firstChunk) {
+            // A segment's samples are kept apart, and staging the same rows again does not change them.
+            if (chunks.getEnd() > firstChunk && !Loads.isSegment(copy.getId())) {
                 state.samples.clear(Math.max(firstChunk, chunks.getStart()), chunks.getEnd());
             }
         }
@@ -156,7 +157,11 @@ public final class RecipientActions {
         copy.cursor = batch.getTo();
         copy.batchCount++;
         copy.byteCount += batch.getTableRowByteCount();
-        batch.getSamplesList().forEach(state.samples::importSample);
+        if (Loads.isSegment(copy.getId())) {
+            state.loads.stageSamples(batch.getSamplesList());
+        } else {
+            batch.getSamplesList().forEach(state.samples::importSample);
+        }
         for (Row row : batch.getRowsList()) {
             stageRow(copy, row.getKey(), row.getValue().toByteArray());
         }

@@ -81,6 +81,11 @@ public class ShardRules {
         return 16 << 20;
     }
 
+    /** Returns how many full table files a segment of a load has. A member that misses a file of a committed one is rebuilt. */
+    public int getSegmentTableCount() {
+        return 16;
+    }
+
     /** Returns how many changed keys of a copy its sender keeps in memory. */
     public int getMaxRecentChangeCount() {
         return 8192;

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,7 @@ public final class ShardState {
     final DeleteRecords deleteRecords;
     final WriteRecords writeRecords;
     final ShardHistory history;
+    final Loads loads;
     private final SessionFloors sessionFloors;
     /** The keys of the failed ingestions that the next checkpoint replaces. */
     private final List<byte[]> failedIngestionKeys = new ArrayList<>();
@@ -89,6 +91,7 @@ public final class ShardState {
                 checkpoint.getChecksumMarkers());
         unmarkVersionsAbove(rowFormat.getVersion());
         scrub = checkpoint.getScrub();
+        loads = new Loads(this, checkpoint.getLoad());
         space = new ChunkSpace(Math.max(1, fence.getChunkCount()));
         checkpoint.getGapsList().forEach(copies::recordGap);
         for (StoredCopy storedCopy : checkpoint.getCopiesList()) {
@@ -123,6 +126,7 @@ public final class ShardState {
                     .setMapVersion(mapVersion)
                     .setEvictionBound(savedEvictionBound);
             copies.saveCheckpoint(checkpoint);
+            loads.saveCheckpoint(checkpoint);
             store.put(StoreKeys.CHECKPOINT, checkpoint.build().toByteArray());
             failedIngestionKeys.forEach(store::delete);
             failedIngestionKeys.clear();
@@ -211,6 +215,10 @@ public final class ShardState {
         return copies;
     }
 
+    public Loads getLoads() {
+        return loads;
+    }
+
     public ChunkSamples getSamples() {
         return samples;
     }
@@ -222,7 +230,7 @@ public final class ShardState {
 
     /** Estimates the size of a Raft snapshot: owned rows, staged rows and write records. */
     public long estimateStoredByteCount() {
-        long stagedByteCount = copies.getAll().stream()
+        long stagedByteCount = Stream.concat(copies.getAll().stream(), copies.getSegments().stream())
                 .filter(copy -> !copy.outgoing)
                 .mapToLong(Copy::getByteCount)
                 .sum();
@@ -352,6 +360,9 @@ public final class ShardState {
 
     /** Returns the storage id under which the recipient stages {@code copy}. */
     long getStorageId(Copy copy, boolean usesTables) {
+        if (Loads.isSegment(copy.getId())) {
+            return StoreKeys.getSegmentStorageId(copy.getId());
+        }
         long storageId = rules.getStorageId(copy.getId());
         return usesTables ? StoreKeys.getPartitionedStorageId(storageId) : storageId;
     }

@@ -12,7 +12,7 @@ import java.util.Arrays;
 
 /** The layout of a shard's store. Integers are big-endian, so keys sort by unsigned value. */
 final class StoreKeys {
-    /** Precedes the next ten tables. The store splits its files by a key's first two bytes here, so they share those. */
+    /** Precedes the metadata tables. The store splits its files by a key's first two bytes here, so they share those. */
     private static final byte[] METADATA_PREFIX = {'n', 0, 0, 0, 0};
 
     static final byte[] CHECKPOINT = allocateMetadataKey((byte) 'm', 0).array();
@@ -20,6 +20,9 @@ final class StoreKeys {
     static final byte[] ORIGIN = allocateMetadataKey((byte) 'i', 0).array();
     static final byte EXTENT = 'o';
     static final byte SAMPLE = 'z';
+    /** The samples of the rows that a load has staged, by chunk. */
+    static final byte STAGED_SAMPLE = 'y';
+
     static final byte SESSION = 'w';
     static final byte SESSION_FLOOR = 's';
     /** A gap that the checkpoint may lack, keyed by the log index of the failed ingestion. */
@@ -57,6 +60,11 @@ final class StoreKeys {
 
     static KeyRange getRowTableRange() {
         return new KeyRange(new byte[] {ROW}, new byte[] {ROW + 1});
+    }
+
+    /** Returns a storage id whose first byte no copy of a move has, and that ascends with the log index {@code -copyId}. */
+    static long getSegmentStorageId(long copyId) {
+        return (long) Byte.MAX_VALUE << (Long.SIZE - Byte.SIZE) | -copyId;
     }
 
     static byte[] encodeRow(long storageId, RowAddress row) {

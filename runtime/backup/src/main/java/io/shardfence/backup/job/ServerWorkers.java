@@ -1,11 +1,6 @@
 package io.shardfence.backup.job;
 
 import io.shardfence.api.admin.AdminException;
-import io.shardfence.api.backup.RowCounter;
-import io.shardfence.api.backup.RowLoader;
-import io.shardfence.api.data.ShardfenceClient;
-import io.shardfence.backup.repository.BackupReader;
-import io.shardfence.backup.repository.Catalog;
 import io.shardfence.backup.repository.PartWriter;
 import io.shardfence.backup.repository.Repository;
 import io.shardfence.config.ClusterFile;
@@ -13,15 +8,12 @@ import io.shardfence.config.ConfigException;
 import io.shardfence.protocol.env.BackupWorkers;
 import io.shardfence.protocol.env.BackupWorkers.CutSource;
 import io.shardfence.protocol.env.Scheduler;
-import io.shardfence.protocol.wire.LoadSlice;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.ProbeRepository;
 import io.shardfence.protocol.wire.RepositoryAccess;
-import io.shardfence.protocol.wire.Topology;
 import io.shardfence.protocol.wire.WorkProgress;
 import java.io.IOException;
 import java.nio.file.InvalidPathException;
-import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -31,11 +23,10 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs a server's uploads and loads on a few threads. No failure of theirs ends the server. */
+/** Runs a server's uploads and probes on a few threads. No failure of theirs ends the server. */
 public final class ServerWorkers implements BackupWorkers {
     static final int THREAD_COUNT = 2;
 
@@ -43,12 +34,8 @@ public final class ServerWorkers implements BackupWorkers {
     /** Each upload holds up to three files in memory. */
     private static final int MAX_FILE_BYTES = 32 << 20;
 
-    private static final int ROWS_PER_REPORT = 4_096;
-    private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(30);
-
     private final ClusterFile clusterFile;
     private final Executor logicExecutor;
-    private final Supplier<Topology> topologySupplier;
 
     private final ExecutorService threads = Executors.newFixedThreadPool(THREAD_COUNT, ServerWorkers::createThread);
     /** A probe must not wait for the uploads of another backup. */
@@ -60,9 +47,7 @@ public final class ServerWorkers implements BackupWorkers {
                 throws IOException, InterruptedException;
     }
 
-    /** {@code topologySupplier} is called only on the logic thread. */
-    public ServerWorkers(ClusterFile clusterFile, Executor logicExecutor, Supplier<Topology> topologySupplier) {
-        this.topologySupplier = topologySupplier;
+    public ServerWorkers(ClusterFile clusterFile, Executor logicExecutor) {
         this.clusterFile = clusterFile;
         this.logicExecutor = logicExecutor;
     }
@@ -79,34 +64,6 @@ public final class ServerWorkers implements BackupWorkers {
         return startWork(access, listener, (repository, reporter) -> {
             new PartWriter(repository, backupId, forwarding, MAX_FILE_BYTES).writePart(reporter);
             return WorkProgress.newBuilder();
-        });
-    }
-
-    @Override
-    public Scheduler.Cancellable startLoad(String backupId, LoadSlice slice, Consumer<WorkProgress> listener) {
-        Topology topology = topologySupplier.get();
-        return startWork(slice.getRepository(), listener, (repository, reporter) -> {
-            BackupReader reader =
-                    new BackupReader(repository, new Catalog(repository).readManifestForRestore(backupId));
-            RowCounter counter = new RowCounter();
-            try (ShardfenceClient client =
-                    ShardfenceClient.connectForRestore(clusterFile, topology, WRITE_TIMEOUT, slice.getRestoreToken())) {
-                client.observeEntries();
-                RowLoader.replaceRows(
-                        client,
-                        loader -> reader.readSlice(slice.getSliceIndex(), slice.getSlicesPerPart(), (key, value) -> {
-                            loader.acceptRow(key, value);
-                            counter.acceptRow(key, value);
-                            // Only bytes: a load starts over after a failure, so its rows are no lasting progress.
-                            if (counter.getRowCount() % ROWS_PER_REPORT == 0) {
-                                reporter.accept(WorkProgress.newBuilder().setByteCount(counter.getByteCount()));
-                            }
-                        }));
-                return WorkProgress.newBuilder()
-                        .setRowCount(counter.getRowCount())
-                        .setByteCount(counter.getByteCount())
-                        .addAllAppliedEntries(client.listObservedEntries());
-            }
         });
     }
 

@@ -1,16 +1,15 @@
 package io.shardfence.backup.repository;
 
-import com.google.protobuf.ByteString;
 import io.shardfence.api.backup.ParallelTasks;
 import io.shardfence.api.backup.SnapshotReader.RowConsumer;
 import io.shardfence.protocol.ChunkSpace;
+import io.shardfence.protocol.env.LoadWorkers;
 import io.shardfence.protocol.wire.BackupLayer;
 import io.shardfence.protocol.wire.BackupManifest;
 import io.shardfence.protocol.wire.BackupPart;
 import io.shardfence.protocol.wire.BackupRun;
 import io.shardfence.protocol.wire.BlobReference;
 import io.shardfence.protocol.wire.ChunkRange;
-import io.shardfence.protocol.wire.PartSummary;
 import io.shardfence.protocol.wire.Row;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -20,17 +19,26 @@ import java.util.stream.IntStream;
 
 /** Merges the layers of one backup into its rows. Thread-safe. A row is passed on only after its block was checked. */
 public final class BackupReader {
-    private final Repository repository;
+    /** What the cursors of one merge read ahead together, and one of them at most. */
+    private static final int MAX_MERGE_READ_BYTES = 16 << 20;
+
+    private static final int MAX_READ_BYTES = 2 << 20;
+
+    private final BlobCache indexes;
     private final ChunkSpace space;
     private final BackupLayer newestLayer;
     private final List<LayerMap> layers = new ArrayList<>();
 
     public BackupReader(Repository repository, BackupManifest manifest) throws IOException {
-        this.repository = repository;
+        this(repository.getBlobReader(), manifest);
+    }
+
+    public BackupReader(BlobReader reader, BackupManifest manifest) throws IOException {
+        indexes = new BlobCache(reader);
         space = new ChunkSpace(manifest.getChunkCount());
-        newestLayer = repository.readBlob(manifest.getLayers(0), BackupLayer.parser());
+        newestLayer = reader.readBlob(manifest.getLayers(0), BackupLayer.parser());
         for (BlobReference layer : manifest.getLayersList()) {
-            layers.add(new LayerMap(layers.isEmpty() ? newestLayer : repository.readBlob(layer, BackupLayer.parser())));
+            layers.add(new LayerMap(layers.isEmpty() ? newestLayer : reader.readBlob(layer, BackupLayer.parser())));
         }
     }
 
@@ -67,13 +75,13 @@ public final class BackupReader {
         int share = sliceIndex / getPartCount();
         int firstOrdinal = (int) (chunkCount * share / slicesPerPart);
         int endOrdinal = (int) (chunkCount * (share + 1) / slicesPerPart);
-        BlobCache cache = new BlobCache(repository);
+        LoadWorkers.RowReader reader = createRowReader();
         int ordinal = 0;
         for (ChunkRange range : ranges) {
             int start = range.getStart() + Math.max(0, firstOrdinal - ordinal);
             int end = Math.min(range.getEnd(), range.getStart() + endOrdinal - ordinal);
             if (start < end) {
-                readPositions(cache, space.getFirstPosition(start), space.getLastPosition(end - 1), consumer);
+                readPositions(reader, space.getFirstPosition(start), space.getLastPosition(end - 1), consumer);
             }
             ordinal += range.getEnd() - range.getStart();
         }
@@ -82,54 +90,93 @@ public final class BackupReader {
     /** Reads the rows between two unsigned positions, both inclusive, in row order. */
     public void readPositions(long firstPosition, long lastPosition, RowConsumer consumer)
             throws IOException, InterruptedException {
-        readPositions(new BlobCache(repository), firstPosition, lastPosition, consumer);
+        readPositions(createRowReader(), firstPosition, lastPosition, consumer);
     }
 
-    private void readPositions(BlobCache cache, long firstPosition, long lastPosition, RowConsumer consumer)
+    /** Returns a reader for one thread, which reads a block only once if consecutive ranges share it. */
+    public LoadWorkers.RowReader createRowReader() {
+        RunCursor.Caches caches = new RunCursor.Caches(indexes, new BlobCache(indexes.reader));
+        return (firstPosition, lastPosition, visitor) -> readRows(caches, firstPosition, lastPosition, visitor);
+    }
+
+    private static void readPositions(
+            LoadWorkers.RowReader reader, long firstPosition, long lastPosition, RowConsumer consumer)
             throws IOException, InterruptedException {
+        boolean isComplete = reader.readRows(firstPosition, lastPosition, (position, row) -> {
+            try {
+                consumer.acceptRow(row.getKey(), row.getValue());
+                return true;
+            } catch (InterruptedException e) {
+                return false;
+            }
+        });
+        if (!isComplete) {
+            throw new InterruptedException();
+        }
+    }
+
+    private boolean readRows(
+            RunCursor.Caches caches, long firstPosition, long lastPosition, LoadWorkers.RowVisitor visitor)
+            throws IOException {
         int finalEnd = space.getChunk(lastPosition) + 1;
         long position = firstPosition;
         for (int chunk = space.getChunk(firstPosition); chunk < finalEnd; ) {
-            List<PartSummary> parts = new ArrayList<>();
+            List<BackupRun> runs = new ArrayList<>();
             int end = finalEnd;
             for (LayerMap layer : layers) {
-                parts.add(layer.getPart(chunk));
+                runs.addAll(indexes.readBlob(layer.getPart(chunk).getPart(), BackupPart.parser())
+                        .getRunsList());
                 end = Math.min(end, layer.getRangeEnd(chunk));
                 if (!layer.getPart(chunk).getIncremental()) {
                     break;
                 }
             }
-            mergeParts(
-                    cache, parts, position, end == finalEnd ? lastPosition : space.getLastPosition(end - 1), consumer);
+            if (!mergeRuns(
+                    caches, runs, position, end == finalEnd ? lastPosition : space.getLastPosition(end - 1), visitor)) {
+                return false;
+            }
             chunk = end;
             position = space.getFirstPosition(end);
         }
+        return true;
     }
 
-    private static void mergeParts(
-            BlobCache cache, List<PartSummary> newestFirst, long firstPosition, long lastPosition, RowConsumer consumer)
-            throws IOException, InterruptedException {
-        PriorityQueue<RunCursor> cursors = new PriorityQueue<>(RunCursor.ORDER);
-        for (PartSummary part : newestFirst) {
-            for (BackupRun run :
-                    cache.readBlob(part.getPart(), BackupPart.parser()).getRunsList()) {
-                RunCursor cursor = new RunCursor(cache, run, cursors.size(), firstPosition, lastPosition);
-                if (cursor.advance()) {
-                    cursors.add(cursor);
-                }
-            }
-        }
-        ByteString previousKey = null;
-        while (!cursors.isEmpty()) {
-            RunCursor cursor = cursors.remove();
-            Row row = cursor.getRow();
-            if (!cursor.holdsDeletes() && !row.getKey().equals(previousKey)) {
-                consumer.acceptRow(row.getKey(), row.getValue());
-            }
-            previousKey = row.getKey();
+    /** Returns false if {@code visitor} did. */
+    static boolean mergeRuns(
+            RunCursor.Caches caches,
+            List<BackupRun> newestFirst,
+            long firstPosition,
+            long lastPosition,
+            LoadWorkers.RowVisitor visitor)
+            throws IOException {
+        PriorityQueue<RunCursor> cursors = new PriorityQueue<>();
+        int maxReadBytes = Math.min(MAX_READ_BYTES, MAX_MERGE_READ_BYTES / Math.max(1, newestFirst.size()));
+        for (BackupRun run : newestFirst) {
+            RunCursor cursor = new RunCursor(caches, run, cursors.size(), firstPosition, lastPosition, maxReadBytes);
             if (cursor.advance()) {
                 cursors.add(cursor);
             }
         }
+        Row previous = null;
+        long previousPosition = 0;
+        for (RunCursor cursor = cursors.poll(); cursor != null; ) {
+            Row row = cursor.getRow();
+            boolean isSuperseded = previous != null
+                    && cursor.getPosition() == previousPosition
+                    && row.getKey().equals(previous.getKey());
+            if (!cursor.holdsDeletes() && !isSuperseded && !visitor.visitRow(cursor.getPosition(), row)) {
+                return false;
+            }
+            previous = row;
+            previousPosition = cursor.getPosition();
+            // Most rows come from one run, which then stays outside the heap.
+            if (!cursor.advance()) {
+                cursor = cursors.poll();
+            } else if (!cursors.isEmpty() && cursor.compareTo(cursors.element()) > 0) {
+                cursors.add(cursor);
+                cursor = cursors.poll();
+            }
+        }
+        return true;
     }
 }

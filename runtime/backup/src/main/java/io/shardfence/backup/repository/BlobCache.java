@@ -5,31 +5,41 @@ import com.google.protobuf.Parser;
 import io.shardfence.protocol.wire.BlobReference;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
-/** One thread's recently read messages. Neighbouring chunks share blocks, and chunks of one shard share indexes. */
+/** Recently read messages. Neighbouring chunks share blocks, and chunks of one shard share indexes. Thread-safe. */
 final class BlobCache {
     private static final long MAX_BYTES = 8 << 20;
 
-    private final Repository repository;
+    final BlobReader reader;
     private final Object2ObjectLinkedOpenHashMap<BlobReference, MessageLite> messages =
             new Object2ObjectLinkedOpenHashMap<>();
     private long byteCount;
 
-    BlobCache(Repository repository) {
-        this.repository = repository;
+    BlobCache(BlobReader reader) {
+        this.reader = reader;
     }
 
     @SuppressWarnings("unchecked") // A blob holds one type of message.
     <T extends MessageLite> T readBlob(BlobReference reference, Parser<T> parser) throws IOException {
-        T message = (T) messages.getAndMoveToLast(reference);
+        T message = (T) findMessage(reference);
         if (message == null) {
-            while (byteCount > MAX_BYTES) {
-                byteCount -= messages.removeFirst().getSerializedSize();
-            }
-            message = repository.readBlob(reference, parser);
-            messages.put(reference, message);
-            byteCount += message.getSerializedSize();
+            message = reader.readBlob(reference, parser);
+            addMessage(reference, message);
         }
         return message;
+    }
+
+    synchronized @Nullable MessageLite findMessage(BlobReference reference) {
+        return messages.getAndMoveToLast(reference);
+    }
+
+    synchronized void addMessage(BlobReference reference, MessageLite message) {
+        while (byteCount > MAX_BYTES) {
+            byteCount -= messages.removeFirst().getSerializedSize();
+        }
+        if (messages.put(reference, message) == null) {
+            byteCount += message.getSerializedSize();
+        }
     }
 }

@@ -3,7 +3,6 @@ package io.shardfence.backup.repository;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
-import com.google.protobuf.UnsafeByteOperations;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.backup.Failures;
 import io.shardfence.backup.store.ObjectStore;
@@ -133,18 +132,11 @@ public final class Repository implements AutoCloseable {
     }
 
     <T> T readBlob(BlobReference reference, Parser<T> parser) throws IOException {
-        String file = reference.getFile();
-        byte[] blob = store.readRange(file, reference.getOffset(), reference.getLength());
-        if (blob == null || blob.length < reference.getLength()) {
-            throw createDamage(file, blob == null ? "is missing" : "is truncated");
-        }
-        byte[] message = codec.decodeBlob(blob, file, reference.getOffset());
-        if (FileBuffer.computeHash(message) != reference.getHash()) {
-            throw createDamage(
-                    file,
-                    "is corrupt: the block at byte " + reference.getOffset() + " differs from what the server read");
-        }
-        return Protos.parseAliased(parser, UnsafeByteOperations.unsafeWrap(message));
+        return getBlobReader().readBlob(reference, parser);
+    }
+
+    BlobReader getBlobReader() {
+        return new BlobReader(store::readRange, codec);
     }
 
     private <T> Optional<T> decodeRecord(byte @Nullable [] blob, String file, Parser<T> parser) {

@@ -10,6 +10,7 @@ import io.shardfence.protocol.wire.BlockIndex;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.RowList;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -17,67 +18,90 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
-/** Iterates over the rows of one run between two positions, both inclusive. It reads only the blocks that overlap them. */
-final class RunCursor {
-    /** Row order. Of the cursors at one key, the one with the lowest rank has the newest state. */
-    static final Comparator<RunCursor> ORDER = ((Comparator<RunCursor>)
-                    (first, second) -> Long.compareUnsigned(first.position, second.position))
-            .thenComparing(cursor -> cursor.row.getKey(), ByteString.unsignedLexicographicalComparator())
-            .thenComparingInt(cursor -> cursor.rank);
+/**
+ * Iterates over the rows of one run between two positions, both inclusive. It reads only the blocks that overlap them, and adjacent ones
+ * in one request, because a request to an object store takes as long as a megabyte.
+ */
+final class RunCursor implements Comparable<RunCursor> {
+    private static final Comparator<ByteString> KEY_ORDER = ByteString.unsignedLexicographicalComparator();
 
-    private final BlobCache cache;
+    private final Caches caches;
     private final boolean holdsDeletes;
     private final int rank;
     private final long firstPosition;
     private final long lastPosition;
+    private final int maxReadBytes;
     private final Iterator<BlobSpan> files;
-    private Iterator<BlobSpan> blocks = Collections.emptyIterator();
+
+    private List<BlobSpan> blocks = List.of();
+    private int blockIndex;
+    private byte[] readBytes = {};
+    private long readOffset;
     private Iterator<Row> rows = Collections.emptyIterator();
     private String fileName = "";
     private Row row = Row.getDefaultInstance();
     private long position;
 
-    RunCursor(BlobCache cache, BackupRun run, int rank, long firstPosition, long lastPosition) {
-        this.cache = cache;
+    /** {@code blocks} has those at the end of a range, with which the next range may begin. */
+    record Caches(BlobCache indexes, BlobCache blocks) {}
+
+    RunCursor(Caches caches, BackupRun run, int rank, long firstPosition, long lastPosition, int maxReadBytes) {
+        this.caches = caches;
         this.rank = rank;
         this.firstPosition = firstPosition;
         this.lastPosition = lastPosition;
+        this.maxReadBytes = maxReadBytes;
         holdsDeletes = run.getDeleteVersion() != 0;
-        files = selectOverlapping(run.getFilesList(), BlobSpan::getFirstPosition, BlobSpan::getLastPosition);
+        files = selectOverlapping(run.getFilesList(), BlobSpan::getFirstPosition, BlobSpan::getLastPosition)
+                .iterator();
     }
 
     Row getRow() {
         return row;
     }
 
+    long getPosition() {
+        return position;
+    }
+
     boolean holdsDeletes() {
         return holdsDeletes;
+    }
+
+    /** Row order. Of the cursors at one key, the one with the lowest rank has the newest state. */
+    @Override
+    public int compareTo(RunCursor other) {
+        if (position != other.position) {
+            return Long.compareUnsigned(position, other.position);
+        }
+        int keyOrder = KEY_ORDER.compare(row.getKey(), other.row.getKey());
+        return keyOrder != 0 ? keyOrder : Integer.compare(rank, other.rank);
     }
 
     /** Returns false at the end. */
     boolean advance() throws IOException {
         while (!rows.hasNext()) {
-            if (blocks.hasNext()) {
-                BlobReference block =
-                        blocks.next().getBlob().toBuilder().setFile(fileName).build();
-                rows = selectOverlapping(
-                        cache.readBlob(block, RowList.parser()).getRowsList(),
-                        RunCursor::getPosition,
-                        RunCursor::getPosition);
+            if (blockIndex < blocks.size()) {
+                rows = selectOverlapping(readBlock().getRowsList(), RunCursor::hashKey, RunCursor::hashKey)
+                        .iterator();
+                blockIndex++;
             } else if (files.hasNext()) {
                 BlobReference index = files.next().getBlob();
                 fileName = index.getFile();
                 blocks = selectOverlapping(
-                        cache.readBlob(index, BlockIndex.parser()).getBlocksList(),
+                        caches.indexes().readBlob(index, BlockIndex.parser()).getBlocksList(),
                         BlobSpan::getFirstPosition,
                         BlobSpan::getLastPosition);
+                blockIndex = 0;
+                readBytes = new byte[0];
             } else {
                 return false;
             }
         }
         row = rows.next();
-        position = getPosition(row);
-        if (!RowChecksums.isIntact(row)) {
+        position = hashKey(row);
+        if (row.hasChecksum()
+                && row.getChecksum() != RowChecksums.computeChecksum(position, row.getKey(), row.getValue())) {
             throw Repository.createDamage(
                     fileName,
                     "has a row at position " + Positions.formatHex(position) + " that does not match its checksum");
@@ -85,16 +109,43 @@ final class RunCursor {
         return true;
     }
 
-    private static long getPosition(Row row) {
+    private RowList readBlock() throws IOException {
+        BlobReference block =
+                blocks.get(blockIndex).getBlob().toBuilder().setFile(fileName).build();
+        if (blockIndex == 0 && caches.blocks().findMessage(block) instanceof RowList cached) {
+            return cached;
+        }
+        BlobReader reader = caches.blocks().reader;
+        if (block.getOffset() < readOffset || FileBuffer.getFileSize(block) > readOffset + readBytes.length) {
+            readOffset = block.getOffset();
+            long endOffset = FileBuffer.getFileSize(block);
+            for (BlobSpan next : blocks.subList(blockIndex + 1, blocks.size())) {
+                if (next.getBlob().getOffset() != endOffset
+                        || FileBuffer.getFileSize(next.getBlob()) - readOffset > maxReadBytes) {
+                    break;
+                }
+                endOffset = FileBuffer.getFileSize(next.getBlob());
+            }
+            readBytes = reader.readBytes(fileName, readOffset, (int) (endOffset - readOffset));
+        }
+        int start = (int) (block.getOffset() - readOffset);
+        RowList decoded = reader.decodeBlob(
+                block, Arrays.copyOfRange(readBytes, start, start + block.getLength()), RowList.parser());
+        if (blockIndex == blocks.size() - 1) {
+            caches.blocks().addMessage(block, decoded);
+        }
+        return decoded;
+    }
+
+    private static long hashKey(Row row) {
         return Positions.hashKey(row.getKey());
     }
 
-    private <T> Iterator<T> selectOverlapping(
-            List<T> ascending, ToLongFunction<T> getFirst, ToLongFunction<T> getLast) {
+    private <T> List<T> selectOverlapping(List<T> ascending, ToLongFunction<T> getFirst, ToLongFunction<T> getLast) {
         int start =
                 findFirstMatch(ascending, item -> Long.compareUnsigned(getLast.applyAsLong(item), firstPosition) >= 0);
         int end = findFirstMatch(ascending, item -> Long.compareUnsigned(getFirst.applyAsLong(item), lastPosition) > 0);
-        return ascending.subList(start, end).iterator();
+        return ascending.subList(start, end);
     }
 
     /** {@code condition} holds for a suffix of {@code items}. */

@@ -62,7 +62,15 @@ class DamagedRowTest {
             BackupRun run =
                     BackupRun.newBuilder().addFiles(allPositions.setBlob(index)).build();
 
-            assertThatThrownBy(new RunCursor(new BlobCache(repository), run, 0, 0, -1)::advance)
+            assertThatThrownBy(new RunCursor(
+                            new RunCursor.Caches(
+                                    new BlobCache(repository.getBlobReader()),
+                                    new BlobCache(repository.getBlobReader())),
+                            run,
+                            0,
+                            0,
+                            -1,
+                            1)::advance)
                     .hasMessageContaining("rows-1")
                     .hasMessageContaining("does not match its checksum");
         }

@@ -7,8 +7,10 @@ import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.KeyValueStore.FailureRecord;
 import io.shardfence.protocol.env.StateStore;
 import io.shardfence.protocol.env.StoreSnapshot;
+import io.shardfence.protocol.env.TableOutput;
 import io.shardfence.storage.StorageException;
 import io.shardfence.storage.table.DiskTableFiles;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -118,6 +120,11 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     @Override
     public void compactAllFiles() {
         threads.reclaimer.submit(() -> compactions.compactRange(BackgroundErrors.ALL_KEYS));
+    }
+
+    @Override
+    public TableOutput openTableOutput() throws IOException {
+        return new RowTableOutput(database.exportOptions, tableFiles);
     }
 
     @Override

@@ -79,7 +79,7 @@ final class ReplicationMonitor {
 
     /** The invariant ExactCopy exempts a copy that an entry has failed, so that entry needs a gap on some replica. */
     private void checkCopyFailure(ShardState state, ShardEntry entry, boolean accepted) {
-        for (Copy copy : state.getCopies().getAll()) {
+        for (Copy copy : state.getCopies().getAllWithSegments()) {
             if (state.getCopies().findGap(copy.getId()) != null) {
                 copyIdsWithGap.add(copy.getId());
             }
@@ -135,7 +135,7 @@ final class ReplicationMonitor {
 
     private static long computeStateDigest(ShardState state) {
         long digest = (state.getByteCount() * 31 + state.getMapVersion()) * 31 + state.getClusterVersion();
-        for (Copy copy : state.getCopies().getAll()) {
+        for (Copy copy : state.getCopies().getAllWithSegments()) {
             digest += Objects.hash(
                     copy.getId(),
                     copy.getMoveId(),

@@ -43,6 +43,11 @@ public class ShapedShardRules extends ShardRules {
     }
 
     @Override
+    public int getSegmentTableCount() {
+        return hasSmallPages() ? 3 : super.getSegmentTableCount();
+    }
+
+    @Override
     public long getAbsentMemberGraceMs() {
         return hasSmallPages() ? SHORT_ABSENT_MEMBER_GRACE_MS : super.getAbsentMemberGraceMs();
     }

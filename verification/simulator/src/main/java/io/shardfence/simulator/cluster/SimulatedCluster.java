@@ -6,6 +6,7 @@ import io.shardfence.fakes.FakePort;
 import io.shardfence.fakes.FakeProcess;
 import io.shardfence.fakes.FakeScheduler;
 import io.shardfence.protocol.env.Lane;
+import io.shardfence.protocol.env.LoadWorkers;
 import io.shardfence.protocol.env.Tracer;
 import io.shardfence.protocol.wire.ClusterSpec;
 import io.shardfence.protocol.wire.CoordinatorAction;
@@ -25,7 +26,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The nodes and clients of one run, on one scheduler and one network. */
 public final class SimulatedCluster {
@@ -46,6 +49,8 @@ public final class SimulatedCluster {
     private boolean allowsRollback;
 
     /** Creates the nodes without starting them. */
+    private @Nullable Function<SimulatedNode, LoadWorkers> loadWorkersFactory;
+
     public SimulatedCluster(long seed, ClusterShape shape, RuleSet rules) {
         this.shape = shape;
         this.rules = rules;
@@ -57,6 +62,16 @@ public final class SimulatedCluster {
         topology.getNodesList().forEach(info -> nodes.put(info.getId(), new SimulatedNode(this, info)));
         network.addFilter(this::observeMessage);
         monitor.addObserver(new TimelineWriter(timeline));
+    }
+
+    /** {@code factory} serves every server process, present and future. */
+    public void setLoadWorkers(Function<SimulatedNode, LoadWorkers> factory) {
+        loadWorkersFactory = factory;
+        getAllNodes().forEach(SimulatedNode::installLoadWorkers);
+    }
+
+    Optional<LoadWorkers> createLoadWorkers(SimulatedNode node) {
+        return Optional.ofNullable(loadWorkersFactory).map(factory -> factory.apply(node));
     }
 
     public void addObserver(ClusterObserver observer) {

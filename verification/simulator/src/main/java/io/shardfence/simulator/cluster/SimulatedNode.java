@@ -74,6 +74,7 @@ public final class SimulatedNode {
         process.setMessageCost(messageCost);
         try {
             startLogic(cluster.getNetwork().connect(getId(), process));
+            installLoadWorkers();
         } catch (DiskFailureException | UnsupportedVersionException e) {
             process.crash();
             cluster.getTimeline().addLine(() -> this + " refuses to start: " + e.getMessage());
@@ -309,6 +310,13 @@ public final class SimulatedNode {
     }
 
     /** Applies to a running server, until it restarts. */
+    /** Gives a running server the cluster's workers for loads. */
+    void installLoadWorkers() {
+        if (server != null && isRunning()) {
+            cluster.createLoadWorkers(this).ifPresent(server::setLoadWorkers);
+        }
+    }
+
     public void setBackupWorkers(BackupWorkers workers) {
         if (server != null) {
             server.setBackupWorkers(workers);

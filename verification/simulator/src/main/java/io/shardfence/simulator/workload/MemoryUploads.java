@@ -2,7 +2,6 @@ package io.shardfence.simulator.workload;
 
 import io.shardfence.protocol.env.BackupWorkers;
 import io.shardfence.protocol.env.Scheduler;
-import io.shardfence.protocol.wire.LoadSlice;
 import io.shardfence.protocol.wire.ProbeRepository;
 import io.shardfence.protocol.wire.RepositoryAccess;
 import io.shardfence.protocol.wire.Row;
@@ -43,11 +42,6 @@ final class MemoryUploads implements BackupWorkers {
             listener.accept(WorkProgress.newBuilder().setComplete(true).build());
         });
         return () -> {};
-    }
-
-    @Override
-    public Scheduler.Cancellable startLoad(String backupId, LoadSlice slice, Consumer<WorkProgress> listener) {
-        throw new UnsupportedOperationException("the backup workload requests no load");
     }
 
     @Override

@@ -1,0 +1,96 @@
+package io.shardfence.cli.data;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.shardfence.api.local.LocalClusterOptions;
+import io.shardfence.cli.fixture.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Imports that are large enough for table files. */
+@Timeout(600)
+class ImportJobTest {
+    /** About 20 MB. */
+    private static final Map<String, String> ROWS = TestRows.createIncompressibleRows(5_000);
+
+    @RegisterExtension
+    final TestCluster cluster = new TestCluster(new LocalClusterOptions(
+            1, 3, null, layout -> layout.setShardCount(2).setChunkCount(16)));
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void keepsExistingRowsAndReachesTheNextIncrementalBackup() throws IOException {
+        Map<String, String> existingRows = Map.of("key1", "existing", "other", "existing");
+        TestRows.writeRows(cluster, existingRows);
+        String repository = "--repository=" + directory.resolve("repository");
+        cluster.runJson(0, "backup", repository);
+
+        JsonNode result = cluster.runJson(
+                0, "import", writeFile("first", ROWS), writeFile("second", Map.of("key2", "repeated", "added", "row")));
+
+        Map<String, String> expectedRows = new TreeMap<>(ROWS);
+        expectedRows.putAll(existingRows);
+        expectedRows.put("added", "row");
+        assertThat(result.get("written_count").asInt()).isEqualTo(ROWS.size());
+        assertThat(result.get("skipped_count").asInt()).isEqualTo(2);
+        assertThat(countImportJobs()).isEqualTo(1);
+        assertThat(TestRows.readRows(cluster)).isEqualTo(expectedRows);
+        assertThat(cluster.runJson(0, "backup", repository).get("incremental").asBoolean())
+                .isTrue();
+        Path exported = directory.resolve("exported");
+        cluster.runJson(0, "export", repository, "--output=" + exported);
+        assertThat(TestRows.readRowFile(exported)).isEqualTo(expectedRows);
+    }
+
+    @Test
+    void mergesIntoChunksThatHaveManyRows() throws IOException {
+        Map<String, String> existingRows = new TreeMap<>();
+        IntStream.range(4_500, 5_500).forEach(index -> existingRows.put("key" + index, "existing".repeat(200)));
+        TestRows.writeRows(cluster, existingRows);
+
+        cluster.runJson(
+                0, "import", "--overwrite", writeFile("first", ROWS), writeFile("second", Map.of("key2", "repeated")));
+
+        Map<String, String> expectedRows = new TreeMap<>(existingRows);
+        expectedRows.putAll(ROWS);
+        expectedRows.put("key2", "repeated");
+        assertThat(countImportJobs()).isEqualTo(1);
+        assertThat(TestRows.readRows(cluster)).isEqualTo(expectedRows);
+    }
+
+    @Test
+    void namesAnInvalidLineAndWritesNothing() throws IOException {
+        String path = writeFile("rows", ROWS);
+        Files.writeString(Path.of(path), "{\"key\":\"without value\"}\n", StandardOpenOption.APPEND);
+
+        assertThat(cluster.runJson(2, "import", path).toString()).contains("line " + (ROWS.size() + 1));
+        assertThat(TestRows.readRows(cluster)).isEmpty();
+    }
+
+    private long countImportJobs() {
+        return cluster.runJson(0, "jobs").findValuesAsText("kind").stream()
+                .filter("import"::equals)
+                .count();
+    }
+
+    private String writeFile(String name, Map<String, String> rows) throws IOException {
+        return Files.write(
+                        directory.resolve(name),
+                        rows.entrySet().stream()
+                                .map(row -> "{\"key\":\"" + row.getKey() + "\",\"value\":\"" + row.getValue() + "\"}")
+                                .toList())
+                .toString();
+    }
+}

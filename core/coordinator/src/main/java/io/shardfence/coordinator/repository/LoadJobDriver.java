@@ -1,0 +1,188 @@
+package io.shardfence.coordinator.repository;
+
+import io.shardfence.coordinator.context.LeaderContext;
+import io.shardfence.coordinator.move.WaitReasons;
+import io.shardfence.coordinator.state.LoadJobActions;
+import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.wire.JobProgress;
+import io.shardfence.protocol.wire.JobResult;
+import io.shardfence.protocol.wire.JobStep;
+import io.shardfence.protocol.wire.LoadProgress;
+import io.shardfence.protocol.wire.LoadReport;
+import io.shardfence.protocol.wire.LoadSpec;
+import io.shardfence.protocol.wire.RepositoryJobState;
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
+
+/**
+ * Ends a restore or an import. The shards do the work by themselves, from their directives, and keep their progress in their own logs.
+ * This adds up their reports, commits the job once all are complete, and fails it if none advances.
+ */
+final class LoadJobDriver implements RepositoryJobDriver {
+    /** The job fails once no shard has advanced for this multiple of its timeout. */
+    private static final int STALL_TIMEOUT_FACTOR = 4;
+    /** A pause of this length is shown as a wait, if some shard names a reason. */
+    private static final long MIN_WAIT_MS = 2_000;
+    /** Bounds the share of the leader's time that summing the reports takes. */
+    private static final int SHARDS_PER_MS = 50;
+
+    private final RunningJob job;
+    private final LeaderContext context;
+    private final LoadSpec spec;
+    /** The highest step count of each shard, which survives a report that has expired. */
+    private final Int2LongLinkedOpenHashMap stepCounts = new Int2LongLinkedOpenHashMap();
+
+    private long advanceTimeMs;
+    private long nextSumMs = Long.MIN_VALUE;
+
+    LoadJobDriver(RunningJob job) {
+        this.job = job;
+        context = job.getContext();
+        spec = LoadJobActions.getSpec(job.getRecord().getCommand());
+        advanceTimeMs = context.getNowMs();
+    }
+
+    @Override
+    public void advanceJob() {
+        advanceIfDue(true);
+    }
+
+    /** A job that lacks its secrets or the witness shards also ends in time. */
+    @Override
+    public void onBlocked() {
+        if (job.getRecord().getCommitTimeUs() == 0) {
+            advanceIfDue(false);
+        }
+    }
+
+    private void advanceIfDue(boolean mayCommit) {
+        int shardCount = context.state().getTopology().getShardsCount();
+        if (context.getNowMs() < nextSumMs || job.hasUnappliedStep()) {
+            return;
+        }
+        nextSumMs = context.getNowMs() + shardCount / SHARDS_PER_MS;
+        if (job.getRecord().getCommitTimeUs() == 0) {
+            advanceLoad(shardCount, mayCommit);
+        } else {
+            awaitLiftedFence(shardCount);
+        }
+    }
+
+    private void advanceLoad(int shardCount, boolean mayCommit) {
+        LoadProgress.Builder totals = LoadProgress.newBuilder();
+        boolean isComplete = mayCommit;
+        String problem = "";
+        for (int shard = 0; shard < shardCount; shard++) {
+            LoadReport report = findReport(shard);
+            addReport(totals, shard, report);
+            if (report.getRejected()) {
+                job.failJob(Outcomes.createRejected("shard " + shard + " cannot be loaded: " + report.getProblem()));
+                return;
+            } else if (!isLoaded(shard, report)) {
+                isComplete = false;
+                problem = problem.isEmpty() ? describeProblem(shard, report) : problem;
+            }
+        }
+        JobProgress progress = describeProgress(totals);
+        job.setProgress(progress);
+        long idleMs = context.getNowMs() - advanceTimeMs;
+        job.setWaitReason(idleMs >= Math.min(MIN_WAIT_MS, getStallTimeoutMs()) ? problem : "");
+        if (isComplete && spec.hasExpectedRowCount() && totals.getRowCount() != spec.getExpectedRowCount()) {
+            job.failJob(Outcomes.createRejected("the shards have loaded " + totals.getRowCount()
+                    + " rows, but the backup has " + spec.getExpectedRowCount()));
+        } else if (isComplete) {
+            advanceTimeMs = context.getNowMs();
+            job.logStep(JobStep.newBuilder()
+                    .setCommits(true)
+                    .setProgress(progress)
+                    .setState(RepositoryJobState.newBuilder()
+                            .setStage("finishing")
+                            .setLoadTotals(totals)));
+        } else if (idleMs >= getStallTimeoutMs()) {
+            String reason = job.describeJob().getWaitingFor();
+            job.failJob(Outcomes.createRetryable("no shard has advanced for " + getStallTimeoutMs() + " ms"
+                    + (reason.isEmpty() ? "" : ", waiting for " + reason)));
+        }
+    }
+
+    /** A shard that is down has its rows, and lifts its fence when it returns. */
+    private void awaitLiftedFence(int shardCount) {
+        OptionalInt fencedShard = IntStream.range(0, shardCount)
+                .filter(shard -> job.getRecord().getCommand().hasRestore()
+                        && ownsChunks(shard)
+                        && !context.hasAcceptedDirective(shard, job.getRecord().getCommitTimeUs()))
+                .findFirst();
+        if (fencedShard.isPresent() && context.getNowMs() - advanceTimeMs < getStallTimeoutMs()) {
+            job.setWaitReason("shard " + fencedShard.getAsInt() + " to lift its fence");
+            return;
+        }
+        fencedShard.ifPresent(shard ->
+                job.addNotice("warning: shard " + shard + " has its rows, but does not report that it serves them"));
+        LoadProgress totals = job.getRecord().getState().getLoadTotals();
+        job.finishJob(JobResult.newBuilder()
+                .setRowCount(totals.getRowCount())
+                .setByteCount(totals.getByteCount())
+                .setKeptRowCount(totals.getKeptRowCount()));
+    }
+
+    /** Returns the default instance unless the shard's last report is of this job. */
+    private LoadReport findReport(int shard) {
+        LoadReport report = context.reports().getReport(shard).getLoad();
+        return report.getJob().equals(job.getId()) ? report : LoadReport.getDefaultInstance();
+    }
+
+    /** A report counts only while its sender is connected, because a shard whose disks are rolled back restarts. */
+    private boolean isLoaded(int shard, LoadReport report) {
+        return !ownsChunks(shard)
+                || (report.getComplete()
+                        && report.getProgress().getChunkCount()
+                                == context.state().map.getChunkCount(shard)
+                        && context.reports().getLeaderNode(shard) != 0
+                        && context.hasAcceptedDirective(shard, 0));
+    }
+
+    private boolean ownsChunks(int shard) {
+        return context.state().map.getChunkCount(shard) > 0;
+    }
+
+    private void addReport(LoadProgress.Builder totals, int shard, LoadReport report) {
+        LoadProgress progress = report.getProgress();
+        if (progress.getStepCount() > stepCounts.get(shard)
+                || (report.getAwaitsRebuild() && context.reports().getLeaderNode(shard) != 0)) {
+            stepCounts.put(shard, progress.getStepCount());
+            advanceTimeMs = context.getNowMs();
+        }
+        totals.setChunkCount(totals.getChunkCount() + progress.getChunkCount())
+                .setRowCount(totals.getRowCount() + progress.getRowCount() + report.getStagedRowCount())
+                .setByteCount(totals.getByteCount() + progress.getByteCount() + report.getStagedByteCount())
+                .setKeptRowCount(totals.getKeptRowCount() + progress.getKeptRowCount());
+    }
+
+    private String describeProblem(int shard, LoadReport report) {
+        return WaitReasons.explainShards(context, List.of(shard)).orElseGet(() -> {
+            if (!report.getProblem().isEmpty()) {
+                return "shard " + shard + ": " + report.getProblem();
+            }
+            return report.getComplete()
+                    ? "shard " + shard + ", which has loaded "
+                            + report.getProgress().getChunkCount() + " chunks, but should own "
+                            + context.state().map.getChunkCount(shard)
+                    : "";
+        });
+    }
+
+    private JobProgress describeProgress(LoadProgress.Builder totals) {
+        return JobProgress.newBuilder()
+                .setChunksTotal(context.state().getTopology().getChunkCount())
+                .setChunksDone(totals.getChunkCount())
+                .setBytesDone(totals.getByteCount())
+                .setRowsDone(totals.getRowCount())
+                .build();
+    }
+
+    private long getStallTimeoutMs() {
+        return STALL_TIMEOUT_FACTOR * job.getTimeoutMs();
+    }
+}

@@ -1,0 +1,37 @@
+package io.shardfence.protocol.env;
+
+import io.shardfence.protocol.wire.FileRange;
+import io.shardfence.protocol.wire.LoadSource;
+import io.shardfence.protocol.wire.RepositoryAccess;
+import io.shardfence.protocol.wire.Row;
+import io.shardfence.protocol.wire.ServeFiles;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the sources of restores and imports on other threads. Calls and callbacks run on the logic thread. */
+public interface LoadWorkers {
+    /** Runs {@code task} on another thread. {@code onEnd} runs exactly once, never within the call, and with null after a success. */
+    void startTask(LoadSource source, RepositoryAccess access, Task task, Consumer<@Nullable Failure> onEnd);
+
+    /** Takes a command's answers to reads of its files. {@code onReads} gets the next reads, or none after a second. */
+    void serveFiles(ServeFiles answers, Consumer<List<FileRange>> onReads);
+
+    /** {@code rejected} means that the source is damaged, as far as this server can tell. */
+    record Failure(String reason, boolean rejected) {}
+
+    interface Task {
+        void runTask(RowReader reader) throws IOException;
+    }
+
+    interface RowReader {
+        /** Visits the rows between two unsigned positions, both inclusive, in row order. Returns false if {@code visitor} did. */
+        boolean readRows(long firstPosition, long lastPosition, RowVisitor visitor) throws IOException;
+    }
+
+    interface RowVisitor {
+        /** {@code row} has its checksum unless the source predates those. Returns false to end the read. */
+        boolean visitRow(long position, Row row) throws IOException;
+    }
+}

@@ -1,0 +1,210 @@
+package io.shardfence.shard.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.shardfence.fakes.FakeScheduler;
+import io.shardfence.fakes.FakeStateStore;
+import io.shardfence.protocol.Positions;
+import io.shardfence.protocol.RowChecksums;
+import io.shardfence.protocol.wire.BuiltTable;
+import io.shardfence.protocol.wire.CopyBatch;
+import io.shardfence.protocol.wire.CopyCursor;
+import io.shardfence.protocol.wire.Directive;
+import io.shardfence.protocol.wire.LoadMode;
+import io.shardfence.protocol.wire.LoadStep;
+import io.shardfence.protocol.wire.PrepareMove;
+import io.shardfence.protocol.wire.RestoreStage;
+import io.shardfence.protocol.wire.Row;
+import io.shardfence.protocol.wire.RowCursor;
+import io.shardfence.protocol.wire.RowVersioning;
+import io.shardfence.protocol.wire.ShardEntry;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.assertj.core.data.Percentage;
+import org.junit.jupiter.api.Test;
+
+class LoadActionsTest {
+    private static final long TIMEOUT_MS = 10_000;
+    private static final int ROW_COUNT = 3_000;
+    private static final List<Row> ROWS = IntStream.range(0, ROW_COUNT)
+            .mapToObj(index ->
+                    RowChecksums.createRow(ByteString.copyFromUtf8("key" + index), ByteString.copyFromUtf8("loaded")))
+            .sorted(Comparator.comparing(row -> Positions.hashKey(row.getKey()), Long::compareUnsigned))
+            .toList();
+
+    private final FakeScheduler scheduler = new FakeScheduler(1);
+    private final ScriptedShard shard = new ScriptedShard(0, scheduler);
+    private final FakeStateStore store = (FakeStateStore) shard.state.store;
+    private final Directive.Builder directive = Directive.newBuilder()
+            .setTerm(2)
+            .setChunkCount(ScriptedShard.CHUNK_COUNT)
+            .setChecksumMarker(7)
+            .setRowVersioning(
+                    RowVersioning.newBuilder().setVersion(1).setMarker(ByteString.copyFromUtf8(shard.rowMarker)));
+    private long index = 100;
+
+    @Test
+    void importSwitchesInOneEntryAndKeepsTheFewExistingRows() throws IOException {
+        shard.writeRows(2, "existing");
+        shard.writeRow(ScriptedShard.createWrite(9, "other", "existing"));
+        beginLoad(LoadMode.LOAD_MODE_KEEP_ROWS);
+        long segmentId = stageSegment(ROWS);
+        assertThat(shard.readRow("key2")).isNull();
+        shard.restoreFromCheckpoint();
+
+        assertThat(commitSegment(segmentId)).isOne();
+
+        assertThat(Stream.of("key1", "key2", "other").map(shard::readRow))
+                .containsExactly("existing", "loaded", "existing");
+        assertThat(shard.countStoredRows()).isEqualTo(ROW_COUNT + 1);
+        assertThat(shard.state.getLoads().getProgress().getKeptRowCount()).isEqualTo(2);
+        assertThat(shard.state.getByteCount()).isCloseTo(ROW_COUNT * 37L, Percentage.withPercentage(15));
+    }
+
+    @Test
+    void importThatSpansANewRowVersionIsMergedAtThatVersion() throws IOException {
+        beginLoad(LoadMode.LOAD_MODE_OVERWRITE_ROWS);
+        long segmentId = stageSegment(ROWS);
+        directive.getRowVersioningBuilder().setVersion(2);
+        applyDirective();
+
+        assertThat(commitSegment(segmentId)).isGreaterThan(1);
+
+        List<Integer> versions = new ArrayList<>();
+        shard.state.scanRowsBlocking(
+                0,
+                ScriptedShard.CHUNK_COUNT,
+                row -> versions.add(shard.state
+                        .getRowFormat()
+                        .decodeVersion(ByteBuffer.wrap(row.getValue().toByteArray()))));
+        assertThat(versions).hasSize(ROW_COUNT).containsOnly(2);
+        assertThat(shard.countStoredRows()).isEqualTo(ROW_COUNT);
+    }
+
+    @Test
+    void segmentThatIsPartlyMergedIsNotDropped() throws IOException {
+        shard.writeRows(2_000, "existing");
+        beginLoad(LoadMode.LOAD_MODE_KEEP_ROWS);
+        long segmentId = stageSegment(ROWS);
+        assertThat(applyStep(LoadStep.newBuilder().setCommittedCopyId(segmentId)))
+                .isTrue();
+
+        assertThat(applyStep(LoadStep.newBuilder().setDroppedCopyId(segmentId))).isFalse();
+
+        shard.restoreFromCheckpoint();
+        commitSegment(segmentId);
+        assertThat(shard.state.getLoads().getProgress().getKeptRowCount()).isEqualTo(2_000);
+        assertThat(Stream.of("key1999", "key2000").map(shard::readRow)).containsExactly("existing", "loaded");
+    }
+
+    @Test
+    void endOfAnImportDeletesItsStagedRows() throws IOException {
+        beginLoad(LoadMode.LOAD_MODE_KEEP_ROWS);
+        long segmentId = stageSegment(ROWS);
+
+        directive.clearLoad();
+        applyDirective();
+
+        assertThat(applyStep(LoadStep.newBuilder().setCommittedCopyId(segmentId)))
+                .isFalse();
+        assertThat(shard.countStoredRows()).isZero();
+    }
+
+    @Test
+    void restoreReplacesTheRowsOfAnEarlierRunAndADiscardForgetsItsProgress() throws IOException {
+        shard.writeRow(ScriptedShard.createWrite(1, "key1", "of release 0.6.2"));
+        beginLoad(LoadMode.LOAD_MODE_RESTORE);
+        commitSegment(stageSegment(ROWS));
+        assertThat(shard.readRow("key1")).isEqualTo("loaded");
+        assertThat(shard.countStoredRows()).isEqualTo(ROW_COUNT);
+
+        directive.clearLoad().getRestoreBuilder().setStage(RestoreStage.RESTORE_STAGE_DISCARDING);
+        applyDirective();
+        directive.clearRestore();
+        beginLoad(LoadMode.LOAD_MODE_RESTORE);
+
+        assertThat(shard.countStoredRows()).isZero();
+        assertThat(shard.state.getByteCount()).isZero();
+        assertThat(shard.state.getLoads().isComplete()).isFalse();
+    }
+
+    @Test
+    void rowThatDiffersFromItsChecksumFailsItsTableFile() {
+        beginLoad(LoadMode.LOAD_MODE_RESTORE);
+        Row damaged = ROWS.get(0).toBuilder()
+                .setValue(ByteString.copyFromUtf8("damaged"))
+                .build();
+
+        assertThatThrownBy(() -> stageSegment(List.of(damaged))).hasMessageContaining("no longer matches its checksum");
+    }
+
+    private void beginLoad(LoadMode mode) {
+        directive.getLoadBuilder().setLoadId(1).setMode(mode);
+        applyDirective();
+    }
+
+    private void applyDirective() {
+        directive.setSequence(++index);
+        assertThat(new DirectiveActions(shard.state).applyDirective(directive.build()))
+                .isTrue();
+        new LoadActions(shard.state)
+                .onEntryApplied(
+                        index, ShardEntry.newBuilder().setDirective(directive).build());
+    }
+
+    /** Stages and prepares one segment of all chunks, and returns its copy id. */
+    private long stageSegment(List<Row> rows) throws IOException {
+        assertThat(applyStep(LoadStep.newBuilder().addBegunRanges(ScriptedShard.ALL_CHUNKS)))
+                .isTrue();
+        long segmentId = -index;
+        Loads loads = shard.state.getLoads();
+        TableBuild build = new TableBuild(
+                loads.describeTable(shard.getCopy(segmentId), new byte[0], RowCursor.getDefaultInstance(), -1)
+                        .setMaxFileBytes(Integer.MAX_VALUE)
+                        .build(),
+                store);
+        build.runTask((firstPosition, lastPosition, visitor) -> {
+            for (Row row : rows) {
+                visitor.visitRow(Positions.hashKey(row.getKey()), row);
+            }
+            return true;
+        });
+        BuiltTable built = build.publishResult();
+        store.getTableFiles().receiveExport(built.getTable());
+        shard.applyBatch(
+                segmentId,
+                CopyBatch.newBuilder()
+                        .setTo(CopyCursor.newBuilder().setUsesTables(true).setScanComplete(true))
+                        .setTable(built.getTable())
+                        .addAllSamples(built.getSamplesList())
+                        .setChecksumMarkers(loads.getChecksumMarkers())
+                        .build());
+        assertThat(shard.applyPrepare(segmentId, PrepareMove.getDefaultInstance()))
+                .isTrue();
+        return segmentId;
+    }
+
+    /** Returns how many entries the commit took. */
+    private int commitSegment(long segmentId) {
+        int entryCount = 0;
+        for (; !shard.state.getLoads().isComplete(); entryCount++) {
+            assertThat(applyStep(LoadStep.newBuilder().setCommittedCopyId(segmentId)))
+                    .isTrue();
+        }
+        return entryCount;
+    }
+
+    private boolean applyStep(LoadStep.Builder step) {
+        LoadActions actions = new LoadActions(shard.state);
+        LoadStep entry = step.setLoadId(1).build();
+        scheduler.waitUntil(() -> actions.prepareStep(entry, () -> {}), TIMEOUT_MS);
+        return actions.applyStep(++index, entry);
+    }
+}

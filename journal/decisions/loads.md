@@ -1,0 +1,51 @@
+# Restores and imports by table files
+
+## Problem
+
+On six servers with JSON rows, release 0.6.2 restored 195 MiB/s at 92 CPU-s/GiB, and wrote 6.9 bytes for each byte of rows: 3.4 into the Raft logs, and 3.5 in flushes and compactions.
+An import reached 45 MiB/s at 210 CPU-s/GiB. Three compressed replicas are 0.78 bytes, and turning a backup's blocks into a table file took 3.7 CPU-s/GiB in a trial. So the write path itself was the cost.
+Both commands also drove the work from their own process, outside the simulator. A closed terminal ended a restore, and its successor loaded every row again.
+
+## Who drives the load
+
+| Option | Why not, or why |
+|---|---|
+| The coordinator opens moves whose donor is the repository | The chunks already have their owner. Every rule of moves (receipts of two shards, holds, the map version) would need an exception. |
+| The coordinator assigns work items to servers, as for a backup | A file must be built for one shard's key prefix and logged in that shard's order. The coordinator would relay a cursor that the shard has anyway, and a rollback of one shard would make its record of finished items false. |
+| Each replica builds all its files from the repository | No transfers, but three reads of the repository, three compressions, and no replica can go on without access to it. |
+| Ingest into the owned rows, without staging | A replica that misses a file would serve wrong answers after `restore --abandon`, and an import could not run beside users. |
+| **Each shard loads itself from its directive, as incoming copies** | Chosen. `CopyReceiver`, `StagingQueue` and the gap rules of `tables.pml` are used unchanged: the leader hands them requests as a donor would. Progress lives with the rows, so a shard that is rolled back loads again without anybody noticing the rollback. The coordinator only adds up reports. |
+
+One copy for the whole shard would be simpler than segments. But a member that returns after missing an early file rewinds a copy to that file, and `--abandon` could serve nothing. Segments of 16 files bound both.
+The `Prepare` of a segment is redundant, because its commit is in the same log. It stays, since it is the step that requires a quorum without gaps.
+
+A donor cuts files as it scans, one after another. A load plans the pieces by position from an estimate of the source's size, so that they are built in parallel. A piece that exceeds its file size ends early, and its rest becomes the next piece.
+
+## Import
+
+The first plan was to fence the cluster, as a restore does. That changes the meaning of `import`: users of an empty cluster would fail while it runs, and a single row of a monitoring probe would rule the fast path out.
+
+| Option for chunks that have rows | Why not, or why |
+|---|---|
+| The command writes those chunks as ordinary writes | It must learn exactly which chunks were loaded, from every shard, before any of them moves. |
+| Carry the existing rows over at the commit | Chosen for up to 256 KiB in a segment. |
+| Write the staged rows into the owned ones, page by page, on each replica | Chosen for the rest. It is the same step in the other direction, and needs no command. |
+
+Three things would have been silently wrong:
+
+- A file has the row version of its build. If a backup cut in between, the next incremental backup would skip the rows. Such a segment is merged, which stamps the present version.
+- A copy's donor records changed keys only for writes. So the job's begin restarts every copy, and so does a discard.
+- A leader checks a watch before it logs the transaction. A commit that is logged but not yet applied would fall in between, so watches also fail during that time.
+
+The servers merge the sorted runs, exactly as they merge layers. The command therefore needs one pass for up to 256 runs. Each slice of the input is parsed by itself; after any error the files are read again in order,
+which finds the true line number and accepts objects that span lines.
+
+## Files on the command's machine
+
+Servers cannot connect to a command, and need not share its disk. Requiring a repository for `import` and `restore DIR` would have broken both. Pushing rows to a chosen replica would have been a second data path.
+So the command polls each server for reads of byte ranges, and the servers run the same reader as for a repository. The price is that these two jobs need their command until the end, and a temporary file.
+
+## Does it fit?
+
+A backup's size says little about the store's: 0.147 against 0.26 bytes for JSON, and later layers overwrite rows. The command compresses 16 samples of the merged rows in the store's block size. A corrupt sample does not refuse the restore,
+because the other rows may be all that is left. A wrong estimate costs time only: table files never use the disk's reserve, and the job then fails with that reason.

@@ -1,0 +1,141 @@
+package io.shardfence.backup.job;
+
+import io.shardfence.api.admin.AdminException;
+import io.shardfence.api.backup.EntryCheck;
+import io.shardfence.api.backup.RowCounter;
+import io.shardfence.api.backup.RowFile;
+import io.shardfence.api.backup.RowImporter;
+import io.shardfence.api.backup.RowSource;
+import io.shardfence.api.data.ShardfenceClient;
+import io.shardfence.backup.load.RowSorter;
+import io.shardfence.backup.load.TableSizeEstimator;
+import io.shardfence.backup.repository.BackupReader;
+import io.shardfence.backup.repository.BlobReader;
+import io.shardfence.backup.repository.TemporaryBackup;
+import io.shardfence.config.ClusterFile;
+import io.shardfence.protocol.ChunkSpace;
+import io.shardfence.protocol.wire.BackupManifest;
+import io.shardfence.protocol.wire.BeginRepositoryJobCommand;
+import io.shardfence.protocol.wire.JobResult;
+import io.shardfence.protocol.wire.LoadSpec;
+import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.ShardSummary;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/**
+ * Imports files of JSON Lines into a live cluster. A large input is sorted, and a job has the servers load it as table files. Any other
+ * is sent as ordinary writes. Either way, each row takes effect as one SET or SET NX, in the order of the files.
+ */
+public record FileImport(LoadJobs jobs, boolean overwrite, Path temporaryDirectory, Consumer<String> notices) {
+    /** A smaller input is faster as ordinary writes, which also leave the balancer alone. */
+    private static final long MIN_JOB_INPUT_BYTES = 16 << 20;
+
+    private static final long MAX_SORT_HEAP_BYTES = 1 << 30;
+
+    /** {@code rowCount} and {@code byteCount} are those of the input. */
+    public record Result(long rowCount, long byteCount, long skippedCount) {}
+
+    /** Throws an IllegalArgumentException that names the first invalid line, before any row is written. */
+    public Result importFiles(ClusterFile clusterFile, List<Path> paths) throws IOException, InterruptedException {
+        List<RowFile> files = new ArrayList<>();
+        try {
+            for (Path path : paths) {
+                if (!Files.isRegularFile(path)) {
+                    throw new IllegalArgumentException(path + " does not exist or is not a regular file");
+                }
+                files.add(new RowFile(path));
+            }
+            Optional<Result> loaded = isWorthAJob(files) ? loadTables(clusterFile, files) : Optional.empty();
+            return loaded.isPresent() ? loaded.get() : writeRows(clusterFile, files);
+        } finally {
+            for (RowFile file : files) {
+                file.close();
+            }
+        }
+    }
+
+    /** A job pauses all chunk moves, and is much faster only where the chunks have few rows. Ordinary writes need no coordinator. */
+    private boolean isWorthAJob(List<RowFile> files) {
+        long inputBytes = files.stream().mapToLong(RowFile::getByteCount).sum();
+        try {
+            return inputBytes >= MIN_JOB_INPUT_BYTES
+                    && jobs.admin().getShards().getShardsList().stream()
+                                    .mapToLong(ShardSummary::getByteCount)
+                                    .sum()
+                            <= inputBytes;
+        } catch (AdminException e) {
+            reportFallback(e);
+            return false;
+        }
+    }
+
+    /** Returns empty, with nothing written, if the coordinator refuses the job. */
+    private Optional<Result> loadTables(ClusterFile clusterFile, List<RowFile> files)
+            throws IOException, InterruptedException {
+        try (TemporaryBackup sortedFiles = new TemporaryBackup(temporaryDirectory)) {
+            RowSorter.SortedRuns sorted = new RowSorter(
+                            sortedFiles,
+                            overwrite,
+                            Math.min(MAX_SORT_HEAP_BYTES, Runtime.getRuntime().maxMemory() / 4))
+                    .sortFiles(files);
+            for (RowFile file : files) {
+                file.requireUnmodified();
+            }
+            BackupManifest manifest = sortedFiles.writeManifest(
+                    1, List.of(sortedFiles.writePart(List.of(ChunkSpace.createRange(0, 1)), sorted.runs())));
+            LoadSpec.Builder spec = LoadSpec.newBuilder()
+                    .setLoadId(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE))
+                    .setOverwrite(overwrite)
+                    .setServedManifest(manifest.toByteString())
+                    .setTableByteCount(TableSizeEstimator.estimateBytes(
+                            new BackupReader(BlobReader.createUnencrypted(sortedFiles), manifest), manifest));
+            String names = files.stream().map(file -> file.getPath().toString()).collect(Collectors.joining(", "));
+            SubmittedJob job;
+            try {
+                job = jobs.submitJob(
+                        BeginRepositoryJobCommand.newBuilder().setImport(spec), LoadJobs.describeServedFiles(names));
+            } catch (AdminException e) {
+                if (e.getOutcome().getStatus() != OutcomeStatus.OUTCOME_STATUS_REJECTED) {
+                    throw e;
+                }
+                reportFallback(e);
+                return Optional.empty();
+            }
+            try (ShardfenceClient client = ShardfenceClient.connect(clusterFile, jobs.timeout())) {
+                JobResult loaded = jobs.serveJob(job, client, sortedFiles);
+                // Without `overwrite`, a row that repeats a key of the input is skipped too.
+                long skippedCount = overwrite ? 0 : sorted.rowCount() - loaded.getRowCount() + loaded.getKeptRowCount();
+                return Optional.of(new Result(sorted.rowCount(), sorted.byteCount(), skippedCount));
+            }
+        }
+    }
+
+    private Result writeRows(ClusterFile clusterFile, List<RowFile> files) throws IOException, InterruptedException {
+        RowSource allRows = consumer -> {
+            for (RowFile file : files) {
+                file.readRows(consumer);
+            }
+        };
+        RowCounter counter = new RowCounter();
+        allRows.readRows(counter);
+        try (ShardfenceClient client = ShardfenceClient.connect(clusterFile, jobs.timeout())) {
+            EntryCheck entryCheck = new EntryCheck(client);
+            long skippedCount = RowImporter.importRows(client, allRows, overwrite);
+            entryCheck.run();
+            return new Result(counter.getRowCount(), counter.getByteCount(), skippedCount);
+        }
+    }
+
+    private void reportFallback(AdminException cause) {
+        notices.accept("the rows are sent as ordinary writes, because no job can load them: "
+                + cause.getOutcome().getReason());
+    }
+}

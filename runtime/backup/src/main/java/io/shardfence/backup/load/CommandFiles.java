@@ -1,0 +1,142 @@
+package io.shardfence.backup.load;
+
+import com.google.protobuf.ByteString;
+import io.shardfence.protocol.wire.FileRange;
+import io.shardfence.protocol.wire.ServeFiles;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A server's view of the files that a command serves. A server cannot connect to a command, so the command polls for reads, and each poll
+ * carries the answers to earlier ones. See {@link FileServer}. Thread-safe.
+ */
+final class CommandFiles {
+    /** One poll carries at most this many bytes, which fits a client's largest message. */
+    static final int MAX_POLL_BYTES = 1 << 20;
+
+    private static final long POLL_TIMEOUT_MS = 1_000;
+    /** A read is offered again after this time, because the reply that carried it may be lost. */
+    private static final long REPEAT_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final long READ_TIMEOUT_SECONDS = 10;
+    private static final int MAX_POLL_COUNT = 64;
+
+    private final Map<Long, Read> reads = new LinkedHashMap<>();
+    private final Map<Long, Poll> polls = new LinkedHashMap<>();
+
+    private record Poll(String sourceId, Consumer<List<FileRange>> onReads) {}
+
+    private static final class Read {
+        final String sourceId;
+        final FileRange range;
+        final CompletableFuture<FileRange> answer = new CompletableFuture<>();
+        long offerTimeNs = System.nanoTime();
+
+        Read(String sourceId, FileRange range) {
+            this.sourceId = sourceId;
+            this.range = range;
+        }
+    }
+
+    /** {@code onReads} runs at most once, on any thread. */
+    synchronized void addPoll(ServeFiles answers, Consumer<List<FileRange>> onReads) {
+        for (FileRange answer : answers.getRangesList()) {
+            Read read = reads.remove(answer.getReadId());
+            if (read != null) {
+                read.answer.complete(answer);
+            }
+        }
+        if (polls.size() >= MAX_POLL_COUNT) {
+            onReads.accept(List.of());
+            return;
+        }
+        // A repetition of a poll replaces it, because the command takes only one reply.
+        Poll poll = new Poll(answers.getSourceId(), onReads);
+        polls.put(answers.getPollId(), poll);
+        offerReads();
+        CompletableFuture.delayedExecutor(POLL_TIMEOUT_MS, TimeUnit.MILLISECONDS, Runnable::run)
+                .execute(() -> expirePoll(answers.getPollId(), poll));
+    }
+
+    /** Blocks as {@link BlobReader.FileReader#readRange} does. */
+    byte @Nullable [] readRange(String sourceId, String file, long offset, int maxBytes) throws IOException {
+        ByteString bytes = ByteString.EMPTY;
+        while (bytes.size() < maxBytes) {
+            int length = Math.min(MAX_POLL_BYTES, maxBytes - bytes.size());
+            FileRange answer = awaitAnswer(new Read(
+                    sourceId,
+                    FileRange.newBuilder()
+                            .setReadId(ThreadLocalRandom.current().nextLong())
+                            .setFile(file)
+                            .setOffset(offset + bytes.size())
+                            .setLength(length)
+                            .build()));
+            if (!answer.hasData()) {
+                return null;
+            }
+            bytes = bytes.concat(answer.getData());
+            if (answer.getData().size() < length) {
+                break;
+            }
+        }
+        return bytes.toByteArray();
+    }
+
+    private FileRange awaitAnswer(Read read) throws IOException {
+        synchronized (this) {
+            reads.put(read.range.getReadId(), read);
+            offerReads();
+        }
+        try {
+            return read.answer.get(READ_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        } catch (TimeoutException | ExecutionException | InterruptedException e) {
+            throw new IOException(
+                    "the command that serves the rows has not answered within " + READ_TIMEOUT_SECONDS
+                            + " s; it must run until the job has ended",
+                    e);
+        } finally {
+            synchronized (this) {
+                reads.remove(read.range.getReadId());
+            }
+        }
+    }
+
+    private void offerReads() {
+        long nowNs = System.nanoTime();
+        for (Iterator<Poll> iterator = polls.values().iterator(); iterator.hasNext(); ) {
+            Poll poll = iterator.next();
+            List<FileRange> offered = new ArrayList<>();
+            int byteCount = 0;
+            for (Read read : reads.values()) {
+                if (read.sourceId.equals(poll.sourceId())
+                        && nowNs - read.offerTimeNs >= 0
+                        && byteCount + read.range.getLength() <= MAX_POLL_BYTES) {
+                    read.offerTimeNs = nowNs + REPEAT_DELAY_NS;
+                    byteCount += read.range.getLength();
+                    offered.add(read.range);
+                }
+            }
+            if (!offered.isEmpty()) {
+                iterator.remove();
+                poll.onReads().accept(offered);
+            }
+        }
+    }
+
+    private synchronized void expirePoll(long pollId, Poll poll) {
+        if (polls.remove(pollId, poll)) {
+            poll.onReads().accept(List.of());
+        }
+    }
+}

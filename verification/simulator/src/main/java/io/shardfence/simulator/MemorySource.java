@@ -1,0 +1,121 @@
+package io.shardfence.simulator;
+
+import com.google.protobuf.ByteString;
+import io.shardfence.fakes.FakeProcess;
+import io.shardfence.protocol.Positions;
+import io.shardfence.protocol.RowChecksums;
+import io.shardfence.protocol.env.LoadWorkers;
+import io.shardfence.protocol.wire.BeginRepositoryJobCommand;
+import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.FileRange;
+import io.shardfence.protocol.wire.LoadSource;
+import io.shardfence.protocol.wire.LoadSpec;
+import io.shardfence.protocol.wire.RepositoryAccess;
+import io.shardfence.protocol.wire.Row;
+import io.shardfence.protocol.wire.ServeFiles;
+import io.shardfence.simulator.cluster.Draws;
+import io.shardfence.simulator.cluster.SimulatedCluster;
+import io.shardfence.simulator.workload.OperatorClient;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Stands in for the repository of a restore or the files of an import. Until {@link #endFaults}, some reads fail or hang. */
+final class MemorySource {
+    private static final int MAX_DELAY_MS = 300;
+    private static final int HANG_MS = 25_000;
+
+    private final RandomGenerator random;
+    private final List<Row> rows;
+    private final long tableByteCount;
+    private double failureChance;
+
+    /** Creates rows whose keys begin with {@code keyPrefix}. A third of them have one tag, and so one position. */
+    MemorySource(SimulatedCluster cluster, RandomGenerator random, String keyPrefix) {
+        this.random = random;
+        int paddingLength = (int) Draws.drawLogUniform(random, 1, 2_000);
+        rows = IntStream.range(0, random.nextInt(20, 120))
+                .mapToObj(index -> RowChecksums.createRow(
+                        ByteString.copyFromUtf8(keyPrefix + (index % 3 == 0 ? "{tag}" : "-") + index),
+                        ByteString.copyFromUtf8("value-" + index + ".".repeat(paddingLength))))
+                .sorted(Comparator.comparing((Row row) -> Positions.hashKey(row.getKey()), Long::compareUnsigned)
+                        .thenComparing(Row::getKey, ByteString.unsignedLexicographicalComparator()))
+                .toList();
+        // From one file for each shard to about fifty for the cluster, however large the rows really are.
+        tableByteCount = Draws.drawLogUniform(random, 1, 64)
+                * Math.min(4L * cluster.getShape().maxPageBytes(), 64 << 10);
+        failureChance = random.nextBoolean() ? 0 : 0.1;
+        cluster.setLoadWorkers(node -> new Workers(node.getProcess()));
+    }
+
+    /** Returns the rows in row order. */
+    List<Row> getRows() {
+        return rows;
+    }
+
+    /** Returns the command of a job that loads these rows, once {@code spec} is set as its kind. */
+    Command createCommand(
+            String jobId,
+            BiConsumer<BeginRepositoryJobCommand.Builder, LoadSpec.Builder> setKind,
+            LoadSpec.Builder spec) {
+        Command.Builder command = Command.newBuilder().setId(jobId);
+        setKind.accept(
+                command.getBeginRepositoryJobBuilder(),
+                spec.setBackup("backup").setTableByteCount(tableByteCount).setExpectedRowCount(rows.size()));
+        command.getBeginRepositoryJobBuilder().getSubmissionBuilder().setTimeoutMs(OperatorClient.MAX_TIMEOUT_MS / 2);
+        return command.build();
+    }
+
+    void endFaults() {
+        failureChance = 0;
+    }
+
+    private boolean readRows(long firstPosition, long lastPosition, LoadWorkers.RowVisitor visitor) throws IOException {
+        for (Row row : rows) {
+            long position = Positions.hashKey(row.getKey());
+            if (Long.compareUnsigned(position - firstPosition, lastPosition - firstPosition) <= 0
+                    && !visitor.visitRow(position, row)) {
+                return false;
+            }
+        }
+        if (Draws.drawChance(random, failureChance)) {
+            throw new IOException("the simulated source has failed");
+        }
+        return true;
+    }
+
+    private final class Workers implements LoadWorkers {
+        private final FakeProcess process;
+
+        Workers(FakeProcess process) {
+            this.process = process;
+        }
+
+        @Override
+        public void startTask(
+                LoadSource source, RepositoryAccess access, Task task, Consumer<@Nullable Failure> onEnd) {
+            process.schedule(
+                    Draws.drawChance(random, failureChance / 10)
+                            ? HANG_MS
+                            : Draws.drawLogUniform(random, 1, MAX_DELAY_MS),
+                    () -> {
+                        try {
+                            task.runTask(MemorySource.this::readRows);
+                            onEnd.accept(null);
+                        } catch (IOException e) {
+                            onEnd.accept(new Failure(e.toString(), false));
+                        }
+                    });
+        }
+
+        @Override
+        public void serveFiles(ServeFiles answers, Consumer<List<FileRange>> onReads) {
+            throw new UnsupportedOperationException("no simulated command serves files");
+        }
+    }
+}
