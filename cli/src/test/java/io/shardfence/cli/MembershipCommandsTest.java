@@ -61,6 +61,20 @@ class MembershipCommandsTest {
     }
 
     @Test
+    void severalServersLeaveInOneJob() {
+        cluster.runJson(0, "stop");
+        cluster.runJson(0, "node", "add", "server-4");
+        cluster.runJson(0, "node", "add", "server-5");
+        cluster.runJson(3, "node", "remove", "server-3", "server-4", "server-5", "--dry-run");
+
+        cluster.runJson(0, "node", "remove", "server-4", "server-5", "--wait", "--id", "both");
+
+        assertThat(listNodes()).doesNotContain("server-4", "server-5");
+        assertThat(cluster.runCli("jobs").out()).contains("remove nodes server-4, server-5");
+        assertThat(cluster.getLocalCluster().getClusterFile().leavingNames()).containsExactlyInAnyOrder("server-4", "server-5");
+    }
+
+    @Test
     void addressOfANodeCanBeTakenOnlyWhileItIsDown() {
         cluster.runJson(0, "stop");
         ClusterFile file = cluster.getLocalCluster().getClusterFile();

@@ -12,7 +12,7 @@ import java.util.TreeMap;
 import java.util.regex.Pattern;
 
 /** A machine, and its zone or the empty string. */
-record Host(String name, String zone) {
+public record Host(String name, String zone) {
     private static final Pattern SEPARATOR = Pattern.compile("\\h*[@,;]\\h*|\\h+");
     private static final String HOST_TITLE = "(host([ _-]?name)?s?|address|fqdns?)";
     private static final String ZONE_WORD =
@@ -57,7 +57,7 @@ record Host(String name, String zone) {
     }
 
     /** Reads one host from each line, ignoring a header, blank lines and comments that begin with {@code #}. */
-    static List<Host> readFile(Path path) {
+    public static List<Host> readFile(Path path) {
         List<String> lines;
         try {
             lines = Files.readString(path).replace("\uFEFF", "").lines().toList();

@@ -89,7 +89,7 @@ public final class JobText {
             return job.getKind() + " " + job.getRepository() + (job.hasStage() ? " (" + job.getStage() + ")" : "");
         }
         if (job.hasNode()) {
-            return "remove node " + job.getNode();
+            return job.getMoreNodesCount() == 0 ? "remove node " + job.getNode() : "remove nodes " + job.getNode() + ", " + String.join(", ", job.getMoreNodesList());
         }
         return job.hasShard()
                 ? "drain shard " + job.getShard()

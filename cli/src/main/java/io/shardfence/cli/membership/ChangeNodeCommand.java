@@ -1,5 +1,6 @@
 package io.shardfence.cli.membership;
 
+import java.util.function.Supplier;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.cli.support.ChangeCommand;
 import io.shardfence.cli.support.ClusterFileLock;
@@ -31,6 +32,11 @@ abstract class ChangeNodeCommand extends ChangeCommand {
                 ClusterFileLock.acquireLock(getClusterFile().path(), getTimeout())) {
             return changeMembership(admin, ClusterFile.load(getClusterFile().path()), removedName);
         }
+    }
+
+    /** Returns the servers that leave together with the first. */
+    List<String> listMoreRemovedNames() {
+        return List.of();
     }
 
     private int changeMembership(AdminClient admin, ClusterFile file, String removedName)
@@ -81,7 +87,7 @@ abstract class ChangeNodeCommand extends ChangeCommand {
     void applyOptions(io.shardfence.protocol.wire.ChangeNodeCommand.Builder change) {}
 
     final io.shardfence.protocol.wire.ChangeNodeCommand createChange(@Nullable NodeEntry added, String removedName) {
-        var change = io.shardfence.protocol.wire.ChangeNodeCommand.newBuilder().setRemove(removedName);
+        var change = io.shardfence.protocol.wire.ChangeNodeCommand.newBuilder().setRemove(removedName).addAllMoreRemoved(listMoreRemovedNames());
         applyOptions(change);
         return (added == null
                         ? change
@@ -112,11 +118,18 @@ abstract class ChangeNodeCommand extends ChangeCommand {
 
     private void updateClusterFile(
             CommandReply reply, @Nullable NodeEntry added, String removedName, List<String> removedNames)
-            throws IOException {
+            throws IOException { saveClusterFile(reply, () -> { ClusterFile file = ClusterFileEdits.dropNodes(ClusterFile.load(getClusterFile().path()), removedNames);
+            for (String name : removedName.isEmpty() ? List.<String>of() : listMoreRemovedNames()) {
+                file = ClusterFileEdits.applyChange(file, null, name);
+            }
+            return ClusterFileEdits.applyChange(file, added, removedName);
+        });
+    }
+
+    /** Saves the result of {@code edit}, after the cluster has accepted the command of {@code reply}. */
+    final void saveClusterFile(CommandReply reply, Supplier<ClusterFile> edit) throws IOException {
         try {
-            ClusterFile file =
-                    ClusterFileEdits.dropNodes(ClusterFile.load(getClusterFile().path()), removedNames);
-            ClusterFileEdits.applyChange(file, added, removedName).save();
+            edit.get().save();
         } catch (RuntimeException e) {
             printNotice("The cluster has changed, but its file has not. Fix the cause below, and repeat this command"
                     + " with --id " + Text.quoteForShell(reply.getId()));
@@ -137,8 +150,9 @@ abstract class ChangeNodeCommand extends ChangeCommand {
             text.add("Copy that file and the credentials to " + added.host() + ", and there run: "
                     + formatCommand(added.role() + " --node " + added.name()));
         }
-        if (!removedName.isEmpty()) {
-            text.add(Text.escapeUnprintable(removedName) + " is leaving. If it still runs, shut it down only when `"
+        if (!listMoreRemovedNames().isEmpty()) {
+            text.add((listMoreRemovedNames().size() + 1) + " servers are leaving. Shut them down only when `" + formatCommand("node list") + "` no longer shows them.");
+        } else if (!removedName.isEmpty()) { text.add(Text.escapeUnprintable(removedName) + " is leaving. If it still runs, shut it down only when `"
                     + formatCommand("node list") + "` no longer shows it.");
         }
         return text.toString();

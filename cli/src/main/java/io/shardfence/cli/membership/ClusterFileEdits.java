@@ -46,6 +46,15 @@ final class ClusterFileEdits {
         return result;
     }
 
+    /** Gives {@code nodes} consecutive ids from {@code firstId}. */
+    static ClusterFile addNodes(ClusterFile file, List<NodeEntry> nodes, int firstId) {
+        ClusterFile result = file;
+        for (int index = 0; index < nodes.size(); index++) {
+            result = result.withNode(withId(nodes.get(index), firstId + index));
+        }
+        return result;
+    }
+
     static NodeEntry withId(NodeEntry node, int id) {
         return new NodeEntry(
                 id,

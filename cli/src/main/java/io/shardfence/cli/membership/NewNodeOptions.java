@@ -1,5 +1,10 @@
 package io.shardfence.cli.membership;
 
+import io.shardfence.cli.init.Host;
+import java.util.ArrayList;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.NodeEntry;
 import io.shardfence.protocol.wire.NodeInfo;
@@ -11,6 +16,8 @@ import picocli.CommandLine.Option;
 
 /** Describes a node that joins. */
 final class NewNodeOptions {
+ private static final Pattern SERVER_NAME = Pattern.compile("server-([0-9]{1,9})");
+
     @Option(names = "--host", paramLabel = "HOST", description = "Its address (default in a local cluster: loopback).")
     private @Nullable String host;
 
@@ -67,6 +74,38 @@ final class NewNodeOptions {
                 Objects.requireNonNullElse(zone, defaults.zone()),
                 Objects.requireNonNullElse(dataDirectory, defaults.dataDirectory()),
                 defaults.storageMemoryMib());
+    }
+
+    /** Returns a server for each of {@code hosts} on which {@code file} has none, with the next free names. */
+    List<NodeEntry> createServers(ClusterFile file, List<Host> hosts) {
+        if (host != null || dataDirectory != null) {
+            throw new IllegalArgumentException("--hosts-file excludes --host and --data-directory");
+        } else if (hosts.isEmpty()) {
+            throw new IllegalArgumentException("--hosts-file names no host");
+        }
+        String defaultZone = zone;
+        List<NodeEntry> servers = new ArrayList<>();
+        ClusterFile grownFile = file;
+        int number = file.nodes().stream()
+                .map(node -> SERVER_NAME.matcher(node.name()))
+                .filter(Matcher::matches)
+                .mapToInt(name -> Integer.parseInt(name.group(1)))
+                .max()
+                .orElse(0);
+        for (Host next : hosts) {
+            Optional<NodeEntry> present = grownFile.getNodes(NodeEntry.Role.SERVER).stream().filter(node -> node.host().equalsIgnoreCase(next.name())).findFirst();
+            if (present.isEmpty()) {
+                host = next.name();
+                zone = next.zone().isEmpty() ? defaultZone : next.zone();
+                NodeEntry server = createEntry(grownFile, "server-" + ++number, NodeEntry.Role.SERVER, null);
+                grownFile = grownFile.withNode(server);
+                ClusterFileEdits.requireOwnDirectory(grownFile, server);
+                servers.add(server);
+            } else if (!next.zone().isEmpty() && !next.zone().equals(present.orElseThrow().zone())) {
+                throw new IllegalArgumentException("--hosts-file puts " + next.name() + " into zone '" + next.zone() + "', but its server is in '" + present.orElseThrow().zone() + "'");
+            }
+        }
+        return servers;
     }
 
     private NodeEntry createDefaults(ClusterFile file, String name, NodeEntry.Role role, @Nullable NodeEntry replaced) {

@@ -1,5 +1,10 @@
 package io.shardfence.cli.membership;
 
+import java.nio.file.Path;
+import io.shardfence.cli.init.Host;
+import io.shardfence.cli.support.ClusterFileLock;
+import io.shardfence.protocol.wire.CommandReply;
+import io.shardfence.cli.support.Text;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.cli.query.CanRestartCommand;
 import io.shardfence.cli.support.ClusterCommand;
@@ -59,8 +64,11 @@ public final class NodeCommand extends CommandGroup {
 
     @Command(name = "add", description = "Add a node to the cluster and to the cluster file.")
     static final class AddNode extends ChangeNodeCommand {
-        @Parameters(paramLabel = "NAME", description = "The new node's name.")
-        private String name;
+        @Parameters(paramLabel = "NAME", arity = "0..1", description = "The new node's name.")
+        private String name = "";
+
+        @Option(names = "--hosts-file", paramLabel = "FILE", description = "In place of NAME: add a server on each of its hosts that has none. One 'HOST [ZONE]' on each line.")
+        private @Nullable Path hostsFile;
 
         @Option(names = "--role", paramLabel = "ROLE", description = "coordinator or server (default: server).")
         private NodeEntry.Role role = NodeEntry.Role.SERVER;
@@ -70,7 +78,36 @@ public final class NodeCommand extends CommandGroup {
 
         @Override
         protected int runCommand(AdminClient admin) throws IOException, InterruptedException {
-            return changeMembership(admin, "");
+            if (name.isEmpty() == (hostsFile == null)) {
+                throw new IllegalArgumentException("give either NAME or --hosts-file");
+            } else if (hostsFile == null) {
+                return changeMembership(admin, "");
+            } else if (role != NodeEntry.Role.SERVER) {
+                throw new IllegalArgumentException("--hosts-file adds only servers");
+            }
+            try (ClusterFileLock unused = ClusterFileLock.acquireLock(getClusterFile().path(), getTimeout())) {
+                return addServers(admin, Host.readFile(hostsFile));
+            }
+        }
+
+        /** A retry finds the same cluster file and so sends the same command, or finds that every host has its server. */
+        private int addServers(AdminClient admin, List<Host> hosts) throws IOException {
+            ClusterFile file = ClusterFile.load(getClusterFile().path());
+            List<NodeEntry> servers = options.createServers(file, hosts);
+            if (servers.isEmpty()) {
+                printResult(Map.of(), () -> "Every host has a server already.");
+                return ExitCodes.OK;
+            }
+            var change = createChange(servers.get(0), "").toBuilder();
+            servers.stream().skip(1).forEach(server -> change.addMoreNodes(server.toNodeInfo().toBuilder().clearId()));
+            CommandReply reply = submitCommand(admin, "node", io.shardfence.protocol.wire.Command.newBuilder().setChangeNode(change));
+            if (ExitCodes.getExitCode(reply) == ExitCodes.OK) {
+                saveClusterFile(reply, () -> ClusterFileEdits.addNodes(file, servers, reply.getOutcome().getNodeId()));
+            }
+            Table table = new Table("NAME", "HOST", "ZONE");
+            servers.forEach(server -> table.addRow(server.name(), server.host(), server.zone()));
+            return reportReply(reply, () -> table + "\nUpdated " + Text.escapeUnprintable(file.path().toString())
+                    + ". Copy that file and the credentials to each host, and there run: " + formatCommand("server --node NAME"));
         }
 
         @Override
@@ -121,12 +158,17 @@ public final class NodeCommand extends CommandGroup {
 
     @Command(name = "remove", description = "Move a node's replicas to the other nodes, and remove it.")
     static final class RemoveNode extends RemovingNodeCommand {
-        @Parameters(paramLabel = "NAME", description = "The node that leaves.")
-        private String name;
+        @Parameters(paramLabel = "NAME", arity = "1..*", description = "The node that leaves, or several servers, which get one plan and one job.")
+        private List<String> names;
 
         @Override
         protected int runCommand(AdminClient admin) throws IOException, InterruptedException {
-            return removeNode(admin, name);
+            return removeNode(admin, names.get(0));
+        }
+
+        @Override
+        List<String> listMoreRemovedNames() {
+            return names.subList(1, names.size());
         }
 
         @Override

@@ -50,7 +50,7 @@ abstract class RemovingNodeCommand extends ChangeNodeCommand {
     }
 
     final int removeNode(AdminClient admin, String name) throws IOException, InterruptedException {
-        if (name.isEmpty()) {
+        if (name.isEmpty() || listMoreRemovedNames().contains("")) {
             throw new IllegalArgumentException("the name of the node that leaves must not be empty");
         }
         if (dryRun) {
@@ -75,6 +75,9 @@ abstract class RemovingNodeCommand extends ChangeNodeCommand {
             return ExitCodes.REFUSED;
         }
         waitUntilRemoved(admin, name);
+        for (String otherName : listMoreRemovedNames()) {
+            waitUntilRemoved(admin, otherName);
+        }
         return ExitCodes.OK;
     }
 

@@ -67,10 +67,14 @@ public final class NodePlanTask implements QueryTask {
                 .filter(NodeInfo::getLeaving)
                 .forEach(node -> states.leaving().add(node.getId()));
         if (outcome.hasNodeId() && change.getNode().getRole() == NodeRole.NODE_ROLE_SERVER) {
-            states.available().add(outcome.getNodeId());
+            IntStream.rangeClosed(0, change.getMoreNodesCount()).forEach(index -> states.available().add(outcome.getNodeId() + index));
         }
         PlacementSnapshot snapshot = PlacementSnapshot.takeSnapshot(
                 context, after.build(), states, loads.createDiskSpace(), server -> change.getForce());
+        NodeInfo replaced = context.state().membership.findNode(change.getRemove());
+        if (replaced != null && outcome.hasNodeId()) {
+            snapshot.successorsByServer().put(replaced.getId(), outcome.getNodeId());
+        }
         long[] rowBytesByShard = IntStream.range(0, after.getShardsCount())
                 .mapToLong(shard -> context.reports().getReport(shard).getByteCount())
                 .toArray();

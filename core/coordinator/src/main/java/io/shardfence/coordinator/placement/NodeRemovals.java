@@ -1,5 +1,8 @@
 package io.shardfence.coordinator.placement;
 
+import io.shardfence.coordinator.state.NodeChanges;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.context.ServerStates;
 import io.shardfence.coordinator.job.CapacityCheck;
@@ -47,22 +50,21 @@ public final class NodeRemovals {
     /** Returns the fields that the leader logs with {@code change}, so that every replica decides it alike. */
     public CoordinatorAction assessChange(ChangeNodeCommand change) {
         // The server may be added by an entry that is not applied yet, and its removal is a job all the same.
-        NodeInfo server = Objects.requireNonNullElse(
-                context.state().membership.findNode(change.getRemove()), NodeInfo.getDefaultInstance());
-        List<ShardInfo> shards = listHostedShards(server);
+        List<NodeInfo> servers = findServers(NodeChanges.listRemovedNames(change));
+        List<ShardInfo> shards = listHostedShards(servers);
         Set<Integer> lostServers = ServerStates.classifyServers(
                         context, context.state().getTopology())
                 .lost();
         CoordinatorAction.Builder action = CoordinatorAction.newBuilder()
-                .setRequiresOneSpelling(true)
+                .setRequiresOneSpelling(true).setRecordsSuccessor(true)
                 .addAllSilentServers(lostServers)
                 .setRemovalProgress(JobProgress.newBuilder()
                         .setReplicasTotal(shards.size())
                         .setReplicasDone(0)
                         .setBytesTotal(
                                 shards.stream().mapToLong(this::getRowBytes).sum()));
-        if (!change.hasNode() && context.liveness().isAlive(server.getId())) {
-            findCapacityRefusal(server, shards, lostServers).ifPresent(action::setCapacityRefusal);
+        if (!change.hasNode() && isAnyAlive(servers)) {
+            findCapacityRefusal(servers, lostServers).ifPresent(action::setCapacityRefusal);
         }
         return action.build();
     }
@@ -79,8 +81,8 @@ public final class NodeRemovals {
     }
 
     public Job describeJob(ActiveJob active) {
-        NodeInfo server = getServer(active);
-        List<ShardInfo> shards = listHostedShards(server);
+        List<NodeInfo> servers = findServers(active.listRemovedServers());
+        List<ShardInfo> shards = listHostedShards(servers);
         Measurement measurement = measureProgress(active);
         Job.Builder job = active.getDescription().toBuilder()
                 .setForecast(measurement.meter().createForecast(measurement.remainingBytes(), 0));
@@ -93,7 +95,7 @@ public final class NodeRemovals {
                 .setReplicasDone(progress.getReplicasTotal() - shards.size());
         if (active.isPaused()) {
             job.setWaitingFor(WaitReasons.OPERATOR);
-        } else if (context.state().holds.isHeld() && context.liveness().isAlive(server.getId())) {
+        } else if (context.state().holds.isHeld() && isAnyAlive(servers)) {
             job.setState(JobState.JOB_STATE_PAUSED).setWaitingFor(WaitReasons.HOLDS);
         } else {
             explainWait(shards).ifPresent(job::setWaitingFor);
@@ -119,27 +121,26 @@ public final class NodeRemovals {
                         .filter(reason -> repair.isBlocked()));
     }
 
-    private Optional<String> findCapacityRefusal(NodeInfo server, List<ShardInfo> shards, Set<Integer> lostServers) {
+    private Optional<String> findCapacityRefusal(List<NodeInfo> servers, Set<Integer> lostServers) {
+ List<Integer> ids = servers.stream().map(NodeInfo::getId).toList();
         DiskSpace space = loads.createDiskSpace();
         Topology topology = context.state().getTopology();
-        long neededBytes = shards.stream()
-                .filter(shard -> Topologies.getPlannedReplicas(shard).contains(server.getId()))
-                .mapToLong(shard -> space.getReplicaBytes(shard.getId()))
+        long neededBytes = topology.getShardsList().stream().mapToLong(shard -> space.getReplicaBytes(shard.getId()) * Topologies.getPlannedReplicas(shard).stream().filter(ids::contains).count())
                 .sum();
         long roomBytes = Membership.getMembers(topology, NodeRole.NODE_ROLE_SERVER).stream()
-                .filter(other -> other != server.getId() && !lostServers.contains(other))
+                .filter(other -> !ids.contains(other) && !lostServers.contains(other))
                 .mapToLong(other -> Math.min(
                         neededBytes, space.getServerRoom(other, space.getTransferLimit(other, DiskSpace.HARD_LIMIT))))
                 .sum();
         return roomBytes >= neededBytes
                 ? Optional.empty()
-                : Optional.of("the job does not fit: " + server.getName() + " stores about "
+                : Optional.of("the job does not fit: " + (servers.size() == 1 ? servers.get(0).getName() + " stores" : "the " + servers.size() + " servers store") + " about "
                         + CapacityCheck.formatBytes(neededBytes) + ", and the other servers have room for "
                         + CapacityCheck.formatBytes(roomBytes));
     }
 
     private Measurement measureProgress(ActiveJob job) {
-        long remainingBytes = listHostedShards(getServer(job)).stream()
+        long remainingBytes = listHostedShards(findServers(job.listRemovedServers())).stream()
                 .mapToLong(this::getRemainingBytes)
                 .sum();
         Measurement previous = measurementsByJob.computeIfAbsent(
@@ -160,9 +161,11 @@ public final class NodeRemovals {
                         .orElse(0);
     }
 
-    private List<ShardInfo> listHostedShards(NodeInfo server) {
+    /** Has a shard once for each of its replicas on {@code servers}. */
+    private List<ShardInfo> listHostedShards(List<NodeInfo> servers) {
+        Set<Integer> ids = servers.stream().map(NodeInfo::getId).collect(Collectors.toCollection(TreeSet::new));
         return context.state().getTopology().getShardsList().stream()
-                .filter(shard -> shard.getReplicasList().contains(server.getId()))
+                .flatMap(shard -> shard.getReplicasList().stream().filter(ids::contains).map(server -> shard))
                 .toList();
     }
 
@@ -170,8 +173,11 @@ public final class NodeRemovals {
         return context.reports().getReport(shard.getId()).getByteCount();
     }
 
-    private NodeInfo getServer(ActiveJob job) {
-        return Objects.requireNonNull(
-                context.state().membership.findNode(job.getDescription().getNode()));
+    private List<NodeInfo> findServers(List<String> names) {
+        return names.stream().map(name -> context.state().membership.findNode(name)).filter(Objects::nonNull).toList();
+    }
+
+    private boolean isAnyAlive(List<NodeInfo> servers) {
+        return servers.stream().anyMatch(server -> context.liveness().isAlive(server.getId()));
     }
 }

@@ -1,5 +1,7 @@
 package io.shardfence.coordinator.placement;
 
+import java.util.Map;
+import java.util.TreeMap;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.context.ServerStates;
 import io.shardfence.coordinator.space.DiskSpace;
@@ -20,13 +22,14 @@ import java.util.stream.Stream;
  *
  * @param space belongs to the plan, which reserves room in it
  * @param forcedServers may leave even if that puts a shard's majority in one zone or host
+ * @param successorsByServer has the server that {@code node replace} has added for a leaving one
  * @param receivingServers has a server once for each new replica that counts against its limit of concurrent rebuilds
  */
 record PlacementSnapshot(
         Topology topology,
         ServerStates servers,
         DiskSpace space,
-        Set<Integer> forcedServers,
+        Set<Integer> forcedServers, Map<Integer, Integer> successorsByServer,
         List<Integer> receivingServers,
         long totalRowBytes) {
     static PlacementSnapshot takeSnapshot(
@@ -35,6 +38,10 @@ record PlacementSnapshot(
             ServerStates servers,
             DiskSpace space,
             Predicate<NodeInfo> isForced) {
+        Map<Integer, Integer> successorsByServer = new TreeMap<>();
+        topology.getNodesList().stream().filter(NodeInfo::getLeaving).forEach(node -> context.state().jobs.listRemovals(node.getName()).stream()
+                .filter(job -> job.getSuccessorNode() != 0)
+                .forEach(job -> successorsByServer.put(node.getId(), job.getSuccessorNode())));
         return new PlacementSnapshot(
                 topology,
                 servers,
@@ -43,7 +50,7 @@ record PlacementSnapshot(
                         .filter(NodeInfo::getLeaving)
                         .filter(isForced)
                         .map(NodeInfo::getId)
-                        .collect(Collectors.toCollection(TreeSet::new)),
+                        .collect(Collectors.toCollection(TreeSet::new)), successorsByServer,
                 topology.getShardsList().stream()
                         .filter(shard ->
                                 context.reports().getLeaderNode(shard.getId()) != 0 && !shard.getChangePaused())

@@ -108,6 +108,11 @@ final class ReplicaPlanner {
         if (source == 0) {
             return Optional.empty();
         }
+        int namedSuccessor = snapshot.successorsByServer().getOrDefault(source, 0);
+        if (!isLost.test(source) && !replicas.contains(namedSuccessor) && isAwaited(namedSuccessor)) {
+            blockers.add(getNode(namedSuccessor).getName() + " does not run, and replaces " + getNode(source).getName() + "; start it, or remove it");
+            return Optional.empty();
+        }
         boolean keepsSpread = !isLost.test(source) && !snapshot.forcedServers().contains(source);
         // The forecast includes the present plan, so it is read before that is taken back.
         boolean canKeepPlan = shard.getPlannedMove().getFromNode() == source && isFeasible(shard.getPlannedMove());
@@ -122,7 +127,10 @@ final class ReplicaPlanner {
         }
         boolean usesForecast = !canKeepPlan && !successors.isEmpty() && remainingForecastCount > 0;
         sortByFullness(successors, usesForecast);
-        ShardInfo result = beginReplacement(unplanned, source, successors)
+        // The balancer would otherwise move a replica from the server that gets this one to the named successor.
+        int minCost = successors.stream().mapToInt(server -> getSharingCost(replicas, source, server)).min().orElse(0);
+        List<Integer> namedSuccessors = successors.stream().filter(server -> server == namedSuccessor && getSharingCost(replicas, source, server) == minCost).toList();
+        ShardInfo result = beginReplacement(unplanned, source, namedSuccessors).or(() -> beginReplacement(unplanned, source, successors))
                 .or(() -> canKeepPlan ? Optional.of(shard) : Optional.empty())
                 .or(() -> usesForecast ? planReplacement(unplanned, source, successors) : Optional.empty())
                 .orElse(unplanned);
@@ -131,6 +139,13 @@ final class ReplicaPlanner {
         }
         recordChange(unplanned, result);
         return Optional.of(result).filter(changed -> !changed.equals(shard));
+    }
+
+    /** A server that has never run has no recorded disk. It has not failed, so no repair timeout ends the wait for it. */
+    private boolean isAwaited(int server) {
+        NodeInfo node = nodes.get(server);
+        return node != null && !node.getLeaving() && !servers.available().contains(server) && !servers.inMaintenance().contains(server)
+                && (!servers.lost().contains(server) || snapshot.topology().getDiskSizesList().stream().noneMatch(size -> size.getNode() == server));
     }
 
     boolean canRebalance(ShardInfo shard) {

@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.request;
 
+import io.shardfence.coordinator.state.NodeChanges;
 import io.shardfence.coordinator.context.DailySchedule;
 import io.shardfence.coordinator.state.PositionRange;
 import io.shardfence.protocol.Limits;
@@ -26,7 +27,8 @@ final class CommandValidator {
     private static final int MAX_COMMAND_BYTES = 256 << 10;
     private static final int MAX_WINDOW_COUNT = 48;
     private static final int MAX_NEW_SHARD_COUNT = 1024;
-    private static final int MAX_PORT = 65_535;
+    private static final int MAX_CHANGED_NODE_COUNT = 1_000;
+private static final int MAX_PORT = 65_535;
     private static final long MAX_STOP_GRACE_MS = 1_000;
     private static final long MIN_REPAIR_TIMEOUT_MS = 1_000;
     private static final long MAX_MAINTENANCE_MS = 7 * 86_400_000L;
@@ -251,10 +253,18 @@ final class CommandValidator {
                 change.hasNode() || !change.getRemove().isEmpty(), "one of node and remove is required");
         checkOptionalName("remove", change.getRemove());
         checkLatencyBudget(change.getLatencyBudgetUs());
-        if (!change.hasNode()) {
-            return;
-        }
-        NodeInfo node = change.getNode();
+        change.getMoreRemovedList().forEach(name -> checkOptionalName("more_removed", name));
+        problems.checkCondition(
+                change.getMoreRemovedCount() == 0 || !change.hasNode(), "more_removed needs remove, and excludes node");
+        problems.checkCondition(
+                change.getMoreNodesCount() == 0 || change.getRemove().isEmpty(), "more_nodes needs node, and excludes remove");
+        problems.checkCondition(
+                change.getMoreNodesCount() + change.getMoreRemovedCount() < MAX_CHANGED_NODE_COUNT,
+                "one command changes at most " + MAX_CHANGED_NODE_COUNT + " nodes");
+        NodeChanges.listAddedNodes(change).forEach(this::checkAddedNode);
+    }
+
+    private void checkAddedNode(NodeInfo node) {
         boolean isServer = node.getRole() == NodeRole.NODE_ROLE_SERVER;
         problems.checkSyntax(
                 NODE_NAME.matcher(node.getName()).matches(),

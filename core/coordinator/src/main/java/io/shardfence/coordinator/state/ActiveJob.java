@@ -1,5 +1,7 @@
 package io.shardfence.coordinator.state;
 
+import java.util.List;
+import java.util.stream.Stream;
 import io.shardfence.protocol.wire.ChunkRange;
 import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.JobRecord;
@@ -14,17 +16,19 @@ public final class ActiveJob {
     static final String REMOVE_NODE = "remove_node";
 
     private final ChunkRange chunks;
+ private final int successorNode;
     Job job;
     RepositoryJobRecord repositoryJob;
 
     ActiveJob(JobRecord record) {
         job = record.getJob();
         chunks = record.getChunks();
+ successorNode = record.getSuccessorNode();
         repositoryJob = record.getRepositoryJob();
     }
 
     JobRecord toRecord() {
-        JobRecord.Builder record = JobRecord.newBuilder().setJob(job).setChunks(chunks);
+        JobRecord.Builder record = JobRecord.newBuilder().setJob(job).setChunks(chunks).setSuccessorNode(successorNode);
         return (isRepositoryJob() ? record.setRepositoryJob(repositoryJob) : record).build();
     }
 
@@ -44,6 +48,16 @@ public final class ActiveJob {
 
     public boolean isDrain() {
         return job.getKind().equals(DRAIN);
+    }
+
+    /** Returns the names of the servers that a removal takes out of the cluster in one step. */
+    public List<String> listRemovedServers() {
+        return Stream.concat(Stream.of(job.getNode()), job.getMoreNodesList().stream()).toList();
+    }
+
+    /** Returns the server that should get the replicas of a removal, or 0. */
+    public int getSuccessorNode() {
+        return successorNode;
     }
 
     public boolean isNodeRemoval() {

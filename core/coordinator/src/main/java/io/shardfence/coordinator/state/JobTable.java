@@ -41,7 +41,7 @@ public final class JobTable {
     /** Returns the active jobs that remove {@code server}. A repeated command with another id adds one. */
     public List<ActiveJob> listRemovals(String server) {
         return activeJobs.values().stream()
-                .filter(job -> job.isNodeRemoval() && job.job.getNode().equals(server))
+                .filter(job -> job.isNodeRemoval() && job.listRemovedServers().contains(server))
                 .toList();
     }
 

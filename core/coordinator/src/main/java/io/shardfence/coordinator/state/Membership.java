@@ -188,18 +188,25 @@ public final class Membership {
     /** Applies {@code change} to {@code next}, which must hold the present topology, and changes nothing else. */
     Outcome planNodeChange(ChangeNodeCommand change, Topology.Builder next) {
         Outcome.Builder outcome = Outcomes.createOk();
-        Outcome refusal = change.getRemove().isEmpty() ? null : NodeChanges.markLeaving(next, change);
-        if (refusal == null && change.hasNode()) {
-            refusal = NodeChanges.findConflict(next.getNodesList(), change.getNode());
-            next.addNodes(change.getNode().toBuilder()
-                    .setId(lastNodeId + 1)
-                    .setLeaving(false)
-                    .clearMaintenanceEndTimeUs());
+        for (String name : NodeChanges.listRemovedNames(change)) {
+            Outcome refusal = NodeChanges.markLeaving(next, change, name);
+            if (refusal != null) {
+                return refusal;
+            }
+        }
+        int nodeId = lastNodeId;
+        for (NodeInfo node : NodeChanges.listAddedNodes(change)) {
+            if (change.getMoreNodesCount() > 0 && node.getRole() != NodeRole.NODE_ROLE_SERVER) {
+                return Outcomes.createRejected("node " + node.getName() + " is a coordinator; add it by itself");
+            }
+            Outcome refusal = NodeChanges.findConflict(next.getNodesList(), node);
+            if (refusal != null) {
+                return refusal;
+            }
+            next.addNodes(node.toBuilder().setId(++nodeId).setLeaving(false).clearMaintenanceEndTimeUs());
             outcome.setNodeId(lastNodeId + 1);
         }
-        if (refusal == null) {
-            refusal = NodeChanges.checkNodeCounts(next.build(), getReplicaCount());
-        }
+        Outcome refusal = NodeChanges.checkNodeCounts(next.build(), getReplicaCount());
         return refusal != null ? refusal : outcome.build();
     }
 

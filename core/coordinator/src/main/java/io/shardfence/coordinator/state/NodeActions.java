@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.state;
 
+import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.ReplicaPlacement;
 import io.shardfence.protocol.Topologies;
@@ -46,10 +47,17 @@ public final class NodeActions {
      * {@code action} has what only the leader knows of the servers.
      */
     public Outcome planChange(ChangeNodeCommand change, CoordinatorAction action, Topology.Builder next) {
-        if (action.getRequiresOneSpelling() && change.hasNode()) {
-            Outcome refusal = NodeChanges.findSecondSpelling(next.getNodesList(), change.getNode());
+        List<NodeInfo> spelledNodes = new ArrayList<>(next.getNodesList());
+        for (NodeInfo node : action.getRequiresOneSpelling() ? NodeChanges.listAddedNodes(change) : List.<NodeInfo>of()) {
+            Outcome refusal = NodeChanges.findSecondSpelling(spelledNodes, node);
             if (refusal != null) {
                 return refusal;
+            }
+            spelledNodes.add(node);
+        }
+        for (ActiveJob job : state.jobs.listRemovals(change.getRemove())) {
+            if (job.listRemovedServers().size() > 1) {
+                return Outcomes.createRejected("job " + job.getId() + " removes " + change.getRemove() + " together with other servers");
             }
         }
         Outcome outcome = state.membership.planNodeChange(change, next);
@@ -57,7 +65,7 @@ public final class NodeActions {
         if (outcome.getStatus() != OutcomeStatus.OUTCOME_STATUS_OK || server == null || change.getForce()) {
             return outcome;
         }
-        return findSpreadRefusal(server, next.build(), action.getSilentServersList())
+        return findSpreadRefusal(NodeChanges.listRemovedNames(change), next.build(), action.getSilentServersList())
                 .or(() -> Optional.of(action.getCapacityRefusal()).filter(reason -> !reason.isEmpty()))
                 .map(reason -> Outcomes.createRejected(reason + FORCE_ADVICE))
                 .orElse(outcome);
@@ -82,11 +90,13 @@ public final class NodeActions {
         Outcome outcome = planChange(change, action, next);
         if (outcome.getStatus() == OutcomeStatus.OUTCOME_STATUS_OK) {
             if (change.hasNode() && action.getRecordsJoinId()) {
-                next.putJoinIds(outcome.getNodeId(), state.decisions.getLeadershipId());
+                for (int index = 0; index <= change.getMoreNodesCount(); index++) {
+                    next.putJoinIds(outcome.getNodeId() + index, state.decisions.getLeadershipId());
+                }
             }
             state.membership.publishTopology(next);
             if (beginsJob) {
-                beginRemoval(command, action.getRemovalProgress());
+                beginRemoval(command, action.getRemovalProgress(), action.getRecordsSuccessor() ? outcome.getNodeId() : 0);
             }
         }
         return outcome;
@@ -108,9 +118,12 @@ public final class NodeActions {
         return true;
     }
 
-    /** Keeps the server of the {@code aborted} job. {@code alwaysKeepsServer} is false only in the log of an earlier release. */
+    /** Keeps the servers of the {@code aborted} job. {@code alwaysKeepsServer} is false only in the log of an earlier release. */
     void cancelRemoval(ActiveJob aborted, boolean alwaysKeepsServer) {
-        NodeInfo server = Objects.requireNonNull(state.membership.findNode(aborted.job.getNode()));
+        aborted.listRemovedServers().forEach(name -> keepServer(Objects.requireNonNull(state.membership.findNode(name)), aborted, alwaysKeepsServer));
+    }
+
+    private void keepServer(NodeInfo server, ActiveJob aborted, boolean alwaysKeepsServer) {
         state.jobs.listRemovals(server.getName()).stream()
                 .filter(job -> !job.getId().equals(aborted.getId()))
                 .forEach(job -> state.jobs.endJob(job, JobState.JOB_STATE_ABORTED));
@@ -165,37 +178,42 @@ public final class NodeActions {
         return action.hasRemovalProgress() && node != null && node.getRole() == NodeRole.NODE_ROLE_SERVER ? node : null;
     }
 
-    private Optional<String> findSpreadRefusal(NodeInfo server, Topology next, List<Integer> lostServers) {
+    private Optional<String> findSpreadRefusal(List<String> names, Topology next, List<Integer> lostServers) {
         List<Integer> candidates = new ArrayList<>(Membership.getMembers(next, NodeRole.NODE_ROLE_SERVER));
         candidates.removeAll(lostServers);
         ReplicaPlacement placement = new ReplicaPlacement(next);
-        Membership planned = new Membership(
-                CoordinatorCheckpoint.newBuilder().setTopology(next).build());
-        return next.getShardsList().stream()
-                .filter(shard -> shard.getTargetReplicasList().contains(server.getId()))
-                .flatMap(shard -> placement
-                        .chooseReplacement(shard.getTargetReplicasList(), server.getId(), candidates)
-                        .map(successor ->
-                                Topologies.substituteReplica(shard.getTargetReplicasList(), server.getId(), successor))
-                        .flatMap(after ->
-                                FailureDomain.findNewlyCritical(planned::getNode, shard.getTargetReplicasList(), after))
-                        .map(domain -> "without " + server.getName() + ", shard " + shard.getId()
-                                + " would have its majority in " + domain)
-                        .stream())
-                .findFirst();
+        Membership planned = new Membership(CoordinatorCheckpoint.newBuilder().setTopology(next).build());
+        for (ShardInfo shard : next.getShardsList()) {
+            List<Integer> before = shard.getTargetReplicasList();
+            List<Integer> after = before;
+            List<String> replacedNames = new ArrayList<>();
+            for (int server : before) {
+                String name = planned.getNode(server).getName();
+                Optional<Integer> successor = names.contains(name) ? placement.chooseReplacement(after, server, candidates) : Optional.empty();
+                if (successor.isPresent()) {
+                    after = Topologies.substituteReplica(after, server, successor.orElseThrow());
+                    replacedNames.add(name);
+                }
+            }
+            Optional<String> refusal = replacedNames.isEmpty() ? Optional.empty() : FailureDomain.findNewlyCritical(planned::getNode, before, after)
+                    .map(domain -> "without " + String.join(" and ", replacedNames) + ", shard " + shard.getId() + " would have its majority in " + domain);
+            if (refusal.isPresent()) {
+                return refusal;
+            }
+        }
+        return Optional.empty();
     }
 
-    private void beginRemoval(Command command, JobProgress progress) {
-        Job.Builder job = Job.newBuilder()
+    private void beginRemoval(Command command, JobProgress progress, int successorNode) { Job.Builder job = Job.newBuilder()
                 .setId(command.getId())
                 .setKind(ActiveJob.REMOVE_NODE)
                 .setState(JobState.JOB_STATE_RUNNING)
-                .setNode(command.getChangeNode().getRemove())
+                .setNode(command.getChangeNode().getRemove()).addAllMoreNodes(command.getChangeNode().getMoreRemovedList())
                 .setForce(command.getChangeNode().getForce())
                 .setProgress(progress)
                 .setBeginTimeUs(context.timeUs);
         JobPlanner.findLatencyBudgetUs(command).ifPresent(job::setLatencyBudgetUs);
-        state.jobs.beginJob(new ActiveJob(JobRecord.newBuilder().setJob(job).build()));
+        state.jobs.beginJob(new ActiveJob(JobRecord.newBuilder().setJob(job).setSuccessorNode(successorNode).build()));
     }
 
     private void commitRemoval(ActiveJob job) {

@@ -13,14 +13,25 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The steps of a command that adds or removes a node. Each returns a refusal, or null to continue. */
-final class NodeChanges {
+public final class NodeChanges {
     private static final int MAX_NODE_COUNT = 8192;
 
     private NodeChanges() {}
 
-    static @Nullable Outcome markLeaving(Topology.Builder next, ChangeNodeCommand change) {
+    public static List<NodeInfo> listAddedNodes(ChangeNodeCommand change) {
+        return change.hasNode() ? Stream.concat(Stream.of(change.getNode()), change.getMoreNodesList().stream()).toList() : List.of();
+    }
+
+    public static List<String> listRemovedNames(ChangeNodeCommand change) {
+        return change.getRemove().isEmpty() ? List.of() : Stream.concat(Stream.of(change.getRemove()), change.getMoreRemovedList().stream()).toList();
+    }
+
+    static @Nullable Outcome markLeaving(Topology.Builder next, ChangeNodeCommand change, String name) {
         for (NodeInfo.Builder node : next.getNodesBuilderList()) {
-            if (node.getName().equals(change.getRemove())) {
+            if (node.getName().equals(name)) {
+                if (change.getMoreRemovedCount() > 0 && (node.getLeaving() || node.getRole() != NodeRole.NODE_ROLE_SERVER)) {
+                    return Outcomes.createRejected("node " + name + (node.getLeaving() ? " is named twice, or is leaving already" : " is a coordinator; remove it by itself"));
+                }
                 if (change.hasNode() && change.getNode().getRole() != node.getRole()) {
                     return Outcomes.createRejected("node " + change.getNode().getName() + " cannot replace "
                             + node.getName() + ", which has another role");
@@ -29,7 +40,7 @@ final class NodeChanges {
                 return null;
             }
         }
-        return Outcomes.createNotFound("node " + change.getRemove() + " does not exist");
+        return Outcomes.createNotFound("node " + name + " does not exist");
     }
 
     static @Nullable Outcome findConflict(List<NodeInfo> nodes, NodeInfo added) {

@@ -1,5 +1,7 @@
 package io.shardfence.coordinator.placement;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static io.shardfence.coordinator.fixture.FullClusters.FIRST_SERVER;
 import static io.shardfence.coordinator.fixture.FullClusters.SHARD_BYTES;
 import static io.shardfence.coordinator.fixture.FullClusters.createCluster;
@@ -282,6 +284,92 @@ class NodeRemovalTest {
         cluster.runSuccessfully(Commands.createNodeChange("remove", createRemoval()));
         cluster.waitUntil(() -> cluster.shards.getRebuiltBytes() > 0);
         return cluster;
+    }
+
+    @Test
+    void replacementWaitsForItsNewServerAndCopiesEachReplicaOnce() {
+        CoordinatorCluster cluster = createCluster(5, 10, 1, 0.1);
+        cluster.shards.rebuildDurationMs = REBUILD_DURATION_MS;
+        int successor = FIRST_SERVER + 5;
+        cluster.shards.deadServers.add(successor);
+        cluster.runSuccessfully(Commands.createNodeChange("remove", createRemoval().setNode(Specs.createNode(successor, NodeRole.NODE_ROLE_SERVER))));
+        cluster.stepDown();
+
+        cluster.scheduler.runFor(10 * REBUILD_DURATION_MS);
+        assertThat(cluster.shards.getRebuiltBytes()).isZero();
+        assertThat(cluster.getJob("remove").getWaitingFor()).contains("a server that can take its replicas");
+
+        cluster.shards.deadServers.remove(successor);
+        cluster.waitUntil(() -> cluster.countReplicas(successor) > 0);
+        cluster.scheduler.runFor(3 * REBUILD_DURATION_MS);
+        cluster.waitUntilCommitted("remove");
+        cluster.waitUntilBalanced();
+        assertThat(cluster.countReplicas(successor)).isEqualTo(6);
+        assertThat(cluster.shards.getRebuiltBytes()).isEqualTo(6 * SHARD_BYTES);
+    }
+
+    @Test
+    void replacementOfADeadServerDoesNotWaitForItsNewServer() {
+        CoordinatorCluster cluster = createCluster(5, 10, 1, 0.1);
+        cluster.shards.deadServers.addAll(List.of(FIRST_SERVER, FIRST_SERVER + 5));
+
+        cluster.runSuccessfully(Commands.createNodeChange("remove", createRemoval().setNode(Specs.createNode(FIRST_SERVER + 5, NodeRole.NODE_ROLE_SERVER))));
+
+        cluster.waitUntilCommitted("remove");
+    }
+
+    @Test
+    void oneJobRemovesSeveralServersAndGivesThemNoReplica() {
+        CoordinatorCluster cluster = createCluster(6, 8, 1, 0.1);
+        cluster.shards.rebuildDurationMs = REBUILD_DURATION_MS / 10;
+
+        cluster.runSuccessfully(Commands.createNodeChange("remove", createRemoval().addMoreRemoved("node-5")));
+
+        assertThat(cluster.getJob("remove").getProgress().getReplicasTotal()).isEqualTo(8);
+        cluster.waitUntil(() -> {
+            long leavingCount = cluster.getView().getTopology().getNodesList().stream().filter(NodeInfo::getLeaving).count();
+            assertThat(leavingCount).isIn(0L, 2L);
+ assertThat(List.of(FIRST_SERVER, FIRST_SERVER + 1)).allMatch(server -> cluster.countReplicas(server) <= 4);
+            return leavingCount == 0;
+        });
+        cluster.waitUntilCommitted("remove");
+        
+    }
+
+    @Test
+    void abortKeepsAllServersOfAJob() {
+        CoordinatorCluster cluster = createCluster(6, 8, 1, 0.1);
+        cluster.shards.rebuildDurationMs = REBUILD_DURATION_MS;
+        cluster.runSuccessfully(Commands.createNodeChange("both", createRemoval().addMoreRemoved("node-5")));
+        assertThat(getRefusal(cluster)).isEqualTo("job both removes node-4 together with other servers");
+
+        cluster.runSuccessfully(Commands.createAbort("abort", "both"));
+
+        assertThat(cluster.getView().getTopology().getNodesList()).hasSize(9).noneMatch(NodeInfo::getLeaving);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"node-4, named twice", "node-1, is a coordinator", "node-99, does not exist", "node-5, only 2 servers would remain"})
+    void removalOfSeveralServersIsRefusedAsAWhole(String secondName, String expectedReason) {
+        CoordinatorCluster cluster = createCluster(4, 4, 1, 0.3);
+
+        assertThat(cluster.runCommand(Commands.createNodeChange("remove", createRemoval().addMoreRemoved(secondName))).getOutcome().getReason())
+                .contains(expectedReason);
+        assertThat(cluster.getView().getTopology().getNodesList()).noneMatch(NodeInfo::getLeaving);
+    }
+
+    @Test
+    void oneCommandAddsSeveralServersOrNone() {
+        CoordinatorCluster cluster = createCluster(4, 4, 1, 0.3);
+        NodeInfo first = Specs.createNode(8, NodeRole.NODE_ROLE_SERVER);
+        ChangeNodeCommand.Builder change = ChangeNodeCommand.newBuilder().setNode(first);
+        assertThat(cluster.runCommand(Commands.createNodeChange("twice", change.clone().addMoreNodes(first))).getOutcome().getReason())
+                .isEqualTo("node name node-8 is in use");
+
+        cluster.runSuccessfully(Commands.createNodeChange("add", change.addMoreNodes(Specs.createNode(9, NodeRole.NODE_ROLE_SERVER))));
+
+        assertThat(cluster.getView().getTopology().getNodesList()).hasSize(9).allMatch(node -> node.getName().equals("node-" + node.getId()));
+        assertThat(cluster.getView().getTopology().getJoinIdsMap()).containsKeys(8, 9);
     }
 
     private static void assertServerIsKept(CoordinatorCluster cluster, JobState expectedState) {
