@@ -71,7 +71,8 @@ class MembershipCommandsTest {
 
         assertThat(listNodes()).doesNotContain("server-4", "server-5");
         assertThat(cluster.runCli("jobs").out()).contains("remove nodes server-4, server-5");
-        assertThat(cluster.getLocalCluster().getClusterFile().leavingNames()).containsExactlyInAnyOrder("server-4", "server-5");
+        assertThat(cluster.getLocalCluster().getClusterFile().leavingNames())
+                .containsExactlyInAnyOrder("server-4", "server-5");
     }
 
     @Test

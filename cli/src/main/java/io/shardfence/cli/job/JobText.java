@@ -89,7 +89,9 @@ public final class JobText {
             return job.getKind() + " " + job.getRepository() + (job.hasStage() ? " (" + job.getStage() + ")" : "");
         }
         if (job.hasNode()) {
-            return job.getMoreNodesCount() == 0 ? "remove node " + job.getNode() : "remove nodes " + job.getNode() + ", " + String.join(", ", job.getMoreNodesList());
+            return job.getMoreNodesCount() == 0
+                    ? "remove node " + job.getNode()
+                    : "remove nodes " + job.getNode() + ", " + String.join(", ", job.getMoreNodesList());
         }
         return job.hasShard()
                 ? "drain shard " + job.getShard()

@@ -1,6 +1,5 @@
 package io.shardfence.cli.membership;
 
-import java.util.function.Supplier;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.cli.support.ChangeCommand;
 import io.shardfence.cli.support.ClusterFileLock;
@@ -16,6 +15,7 @@ import io.shardfence.protocol.wire.NodeSummary;
 import java.io.IOException;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Changes the membership in the coordinator log, and then in the cluster file. */
@@ -87,7 +87,9 @@ abstract class ChangeNodeCommand extends ChangeCommand {
     void applyOptions(io.shardfence.protocol.wire.ChangeNodeCommand.Builder change) {}
 
     final io.shardfence.protocol.wire.ChangeNodeCommand createChange(@Nullable NodeEntry added, String removedName) {
-        var change = io.shardfence.protocol.wire.ChangeNodeCommand.newBuilder().setRemove(removedName).addAllMoreRemoved(listMoreRemovedNames());
+        var change = io.shardfence.protocol.wire.ChangeNodeCommand.newBuilder()
+                .setRemove(removedName)
+                .addAllMoreRemoved(listMoreRemovedNames());
         applyOptions(change);
         return (added == null
                         ? change
@@ -118,7 +120,10 @@ abstract class ChangeNodeCommand extends ChangeCommand {
 
     private void updateClusterFile(
             CommandReply reply, @Nullable NodeEntry added, String removedName, List<String> removedNames)
-            throws IOException { saveClusterFile(reply, () -> { ClusterFile file = ClusterFileEdits.dropNodes(ClusterFile.load(getClusterFile().path()), removedNames);
+            throws IOException {
+        saveClusterFile(reply, () -> {
+            ClusterFile file =
+                    ClusterFileEdits.dropNodes(ClusterFile.load(getClusterFile().path()), removedNames);
             for (String name : removedName.isEmpty() ? List.<String>of() : listMoreRemovedNames()) {
                 file = ClusterFileEdits.applyChange(file, null, name);
             }
@@ -151,8 +156,10 @@ abstract class ChangeNodeCommand extends ChangeCommand {
                     + formatCommand(added.role() + " --node " + added.name()));
         }
         if (!listMoreRemovedNames().isEmpty()) {
-            text.add((listMoreRemovedNames().size() + 1) + " servers are leaving. Shut them down only when `" + formatCommand("node list") + "` no longer shows them.");
-        } else if (!removedName.isEmpty()) { text.add(Text.escapeUnprintable(removedName) + " is leaving. If it still runs, shut it down only when `"
+            text.add((listMoreRemovedNames().size() + 1) + " servers are leaving. Shut them down only when `"
+                    + formatCommand("node list") + "` no longer shows them.");
+        } else if (!removedName.isEmpty()) {
+            text.add(Text.escapeUnprintable(removedName) + " is leaving. If it still runs, shut it down only when `"
                     + formatCommand("node list") + "` no longer shows it.");
         }
         return text.toString();

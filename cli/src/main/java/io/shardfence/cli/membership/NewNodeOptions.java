@@ -1,22 +1,22 @@
 package io.shardfence.cli.membership;
 
 import io.shardfence.cli.init.Host;
-import java.util.ArrayList;
-import java.util.Optional;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.NodeEntry;
 import io.shardfence.protocol.wire.NodeInfo;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** Describes a node that joins. */
 final class NewNodeOptions {
- private static final Pattern SERVER_NAME = Pattern.compile("server-([0-9]{1,9})");
+    private static final Pattern SERVER_NAME = Pattern.compile("server-([0-9]{1,9})");
 
     @Option(names = "--host", paramLabel = "HOST", description = "Its address (default in a local cluster: loopback).")
     private @Nullable String host;
@@ -93,7 +93,9 @@ final class NewNodeOptions {
                 .max()
                 .orElse(0);
         for (Host next : hosts) {
-            Optional<NodeEntry> present = grownFile.getNodes(NodeEntry.Role.SERVER).stream().filter(node -> node.host().equalsIgnoreCase(next.name())).findFirst();
+            Optional<NodeEntry> present = grownFile.getNodes(NodeEntry.Role.SERVER).stream()
+                    .filter(node -> node.host().equalsIgnoreCase(next.name()))
+                    .findFirst();
             if (present.isEmpty()) {
                 host = next.name();
                 zone = next.zone().isEmpty() ? defaultZone : next.zone();
@@ -101,8 +103,10 @@ final class NewNodeOptions {
                 grownFile = grownFile.withNode(server);
                 ClusterFileEdits.requireOwnDirectory(grownFile, server);
                 servers.add(server);
-            } else if (!next.zone().isEmpty() && !next.zone().equals(present.orElseThrow().zone())) {
-                throw new IllegalArgumentException("--hosts-file puts " + next.name() + " into zone '" + next.zone() + "', but its server is in '" + present.orElseThrow().zone() + "'");
+            } else if (!next.zone().isEmpty()
+                    && !next.zone().equals(present.orElseThrow().zone())) {
+                throw new IllegalArgumentException("--hosts-file puts " + next.name() + " into zone '" + next.zone()
+                        + "', but its server is in '" + present.orElseThrow().zone() + "'");
             }
         }
         return servers;

@@ -1,24 +1,24 @@
 package io.shardfence.cli.membership;
 
-import java.nio.file.Path;
-import io.shardfence.cli.init.Host;
-import io.shardfence.cli.support.ClusterFileLock;
-import io.shardfence.protocol.wire.CommandReply;
-import io.shardfence.cli.support.Text;
 import io.shardfence.api.admin.AdminClient;
+import io.shardfence.cli.init.Host;
 import io.shardfence.cli.query.CanRestartCommand;
 import io.shardfence.cli.support.ClusterCommand;
+import io.shardfence.cli.support.ClusterFileLock;
 import io.shardfence.cli.support.CommandGroup;
 import io.shardfence.cli.support.ExitCodes;
 import io.shardfence.cli.support.Sizes;
 import io.shardfence.cli.support.Table;
+import io.shardfence.cli.support.Text;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.NodeEntry;
 import io.shardfence.httpapi.ProtoTrees;
+import io.shardfence.protocol.wire.CommandReply;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.NodeSummary;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -67,7 +67,11 @@ public final class NodeCommand extends CommandGroup {
         @Parameters(paramLabel = "NAME", arity = "0..1", description = "The new node's name.")
         private String name = "";
 
-        @Option(names = "--hosts-file", paramLabel = "FILE", description = "In place of NAME: add a server on each of its hosts that has none. One 'HOST [ZONE]' on each line.")
+        @Option(
+                names = "--hosts-file",
+                paramLabel = "FILE",
+                description =
+                        "In place of NAME: add a server on each of its hosts that has none. One 'HOST [ZONE]' on each line.")
         private @Nullable Path hostsFile;
 
         @Option(names = "--role", paramLabel = "ROLE", description = "coordinator or server (default: server).")
@@ -85,7 +89,8 @@ public final class NodeCommand extends CommandGroup {
             } else if (role != NodeEntry.Role.SERVER) {
                 throw new IllegalArgumentException("--hosts-file adds only servers");
             }
-            try (ClusterFileLock unused = ClusterFileLock.acquireLock(getClusterFile().path(), getTimeout())) {
+            try (ClusterFileLock unused =
+                    ClusterFileLock.acquireLock(getClusterFile().path(), getTimeout())) {
                 return addServers(admin, Host.readFile(hostsFile));
             }
         }
@@ -99,15 +104,28 @@ public final class NodeCommand extends CommandGroup {
                 return ExitCodes.OK;
             }
             var change = createChange(servers.get(0), "").toBuilder();
-            servers.stream().skip(1).forEach(server -> change.addMoreNodes(server.toNodeInfo().toBuilder().clearId()));
-            CommandReply reply = submitCommand(admin, "node", io.shardfence.protocol.wire.Command.newBuilder().setChangeNode(change));
+            servers.stream()
+                    .skip(1)
+                    .forEach(server ->
+                            change.addMoreNodes(server.toNodeInfo().toBuilder().clearId()));
+            CommandReply reply = submitCommand(
+                    admin,
+                    "node",
+                    io.shardfence.protocol.wire.Command.newBuilder().setChangeNode(change));
             if (ExitCodes.getExitCode(reply) == ExitCodes.OK) {
-                saveClusterFile(reply, () -> ClusterFileEdits.addNodes(file, servers, reply.getOutcome().getNodeId()));
+                saveClusterFile(
+                        reply,
+                        () -> ClusterFileEdits.addNodes(
+                                file, servers, reply.getOutcome().getNodeId()));
             }
             Table table = new Table("NAME", "HOST", "ZONE");
             servers.forEach(server -> table.addRow(server.name(), server.host(), server.zone()));
-            return reportReply(reply, () -> table + "\nUpdated " + Text.escapeUnprintable(file.path().toString())
-                    + ". Copy that file and the credentials to each host, and there run: " + formatCommand("server --node NAME"));
+            return reportReply(
+                    reply,
+                    () -> table + "\nUpdated "
+                            + Text.escapeUnprintable(file.path().toString())
+                            + ". Copy that file and the credentials to each host, and there run: "
+                            + formatCommand("server --node NAME"));
         }
 
         @Override
@@ -158,7 +176,10 @@ public final class NodeCommand extends CommandGroup {
 
     @Command(name = "remove", description = "Move a node's replicas to the other nodes, and remove it.")
     static final class RemoveNode extends RemovingNodeCommand {
-        @Parameters(paramLabel = "NAME", arity = "1..*", description = "The node that leaves, or several servers, which get one plan and one job.")
+        @Parameters(
+                paramLabel = "NAME",
+                arity = "1..*",
+                description = "The node that leaves, or several servers, which get one plan and one job.")
         private List<String> names;
 
         @Override

@@ -31,7 +31,8 @@ public final class ServerSettings {
             if (job.isNodeRemoval()
                     && job.findLatencyBudgetUs().isPresent()
                     && state.canOpenMoves(job.getId())
-                    && job.listRemovedServers().stream().anyMatch(name -> getAffectedServers(name).contains(server))) {
+                    && job.listRemovedServers().stream()
+                            .anyMatch(name -> getAffectedServers(name).contains(server))) {
                 return state.getSettings().toBuilder()
                         .setLatencyBudgetUs(job.findLatencyBudgetUs().orElseThrow())
                         .build();

@@ -67,7 +67,8 @@ public final class NodePlanTask implements QueryTask {
                 .filter(NodeInfo::getLeaving)
                 .forEach(node -> states.leaving().add(node.getId()));
         if (outcome.hasNodeId() && change.getNode().getRole() == NodeRole.NODE_ROLE_SERVER) {
-            IntStream.rangeClosed(0, change.getMoreNodesCount()).forEach(index -> states.available().add(outcome.getNodeId() + index));
+            IntStream.rangeClosed(0, change.getMoreNodesCount())
+                    .forEach(index -> states.available().add(outcome.getNodeId() + index));
         }
         PlacementSnapshot snapshot = PlacementSnapshot.takeSnapshot(
                 context, after.build(), states, loads.createDiskSpace(), server -> change.getForce());

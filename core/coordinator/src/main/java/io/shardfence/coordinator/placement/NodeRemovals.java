@@ -1,8 +1,5 @@
 package io.shardfence.coordinator.placement;
 
-import io.shardfence.coordinator.state.NodeChanges;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.context.ServerStates;
 import io.shardfence.coordinator.job.CapacityCheck;
@@ -12,6 +9,7 @@ import io.shardfence.coordinator.move.WaitReasons;
 import io.shardfence.coordinator.space.DiskSpace;
 import io.shardfence.coordinator.state.ActiveJob;
 import io.shardfence.coordinator.state.Membership;
+import io.shardfence.coordinator.state.NodeChanges;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.CoordinatorAction;
@@ -28,6 +26,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /** What only the leader knows of the removal of a server: its size, whether it fits, and how far it is. */
 public final class NodeRemovals {
@@ -56,7 +56,8 @@ public final class NodeRemovals {
                         context, context.state().getTopology())
                 .lost();
         CoordinatorAction.Builder action = CoordinatorAction.newBuilder()
-                .setRequiresOneSpelling(true).setRecordsSuccessor(true)
+                .setRequiresOneSpelling(true)
+                .setRecordsSuccessor(true)
                 .addAllSilentServers(lostServers)
                 .setRemovalProgress(JobProgress.newBuilder()
                         .setReplicasTotal(shards.size())
@@ -122,10 +123,14 @@ public final class NodeRemovals {
     }
 
     private Optional<String> findCapacityRefusal(List<NodeInfo> servers, Set<Integer> lostServers) {
- List<Integer> ids = servers.stream().map(NodeInfo::getId).toList();
+        List<Integer> ids = servers.stream().map(NodeInfo::getId).toList();
         DiskSpace space = loads.createDiskSpace();
         Topology topology = context.state().getTopology();
-        long neededBytes = topology.getShardsList().stream().mapToLong(shard -> space.getReplicaBytes(shard.getId()) * Topologies.getPlannedReplicas(shard).stream().filter(ids::contains).count())
+        long neededBytes = topology.getShardsList().stream()
+                .mapToLong(shard -> space.getReplicaBytes(shard.getId())
+                        * Topologies.getPlannedReplicas(shard).stream()
+                                .filter(ids::contains)
+                                .count())
                 .sum();
         long roomBytes = Membership.getMembers(topology, NodeRole.NODE_ROLE_SERVER).stream()
                 .filter(other -> !ids.contains(other) && !lostServers.contains(other))
@@ -134,7 +139,11 @@ public final class NodeRemovals {
                 .sum();
         return roomBytes >= neededBytes
                 ? Optional.empty()
-                : Optional.of("the job does not fit: " + (servers.size() == 1 ? servers.get(0).getName() + " stores" : "the " + servers.size() + " servers store") + " about "
+                : Optional.of("the job does not fit: "
+                        + (servers.size() == 1
+                                ? servers.get(0).getName() + " stores"
+                                : "the " + servers.size() + " servers store")
+                        + " about "
                         + CapacityCheck.formatBytes(neededBytes) + ", and the other servers have room for "
                         + CapacityCheck.formatBytes(roomBytes));
     }
@@ -165,7 +174,8 @@ public final class NodeRemovals {
     private List<ShardInfo> listHostedShards(List<NodeInfo> servers) {
         Set<Integer> ids = servers.stream().map(NodeInfo::getId).collect(Collectors.toCollection(TreeSet::new));
         return context.state().getTopology().getShardsList().stream()
-                .flatMap(shard -> shard.getReplicasList().stream().filter(ids::contains).map(server -> shard))
+                .flatMap(shard ->
+                        shard.getReplicasList().stream().filter(ids::contains).map(server -> shard))
                 .toList();
     }
 
@@ -174,7 +184,10 @@ public final class NodeRemovals {
     }
 
     private List<NodeInfo> findServers(List<String> names) {
-        return names.stream().map(name -> context.state().membership.findNode(name)).filter(Objects::nonNull).toList();
+        return names.stream()
+                .map(name -> context.state().membership.findNode(name))
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     private boolean isAnyAlive(List<NodeInfo> servers) {

@@ -1,7 +1,5 @@
 package io.shardfence.coordinator.placement;
 
-import java.util.Map;
-import java.util.TreeMap;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.context.ServerStates;
 import io.shardfence.coordinator.space.DiskSpace;
@@ -10,7 +8,9 @@ import io.shardfence.protocol.wire.ReplicaState;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.Topology;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -29,7 +29,8 @@ record PlacementSnapshot(
         Topology topology,
         ServerStates servers,
         DiskSpace space,
-        Set<Integer> forcedServers, Map<Integer, Integer> successorsByServer,
+        Set<Integer> forcedServers,
+        Map<Integer, Integer> successorsByServer,
         List<Integer> receivingServers,
         long totalRowBytes) {
     static PlacementSnapshot takeSnapshot(
@@ -39,9 +40,11 @@ record PlacementSnapshot(
             DiskSpace space,
             Predicate<NodeInfo> isForced) {
         Map<Integer, Integer> successorsByServer = new TreeMap<>();
-        topology.getNodesList().stream().filter(NodeInfo::getLeaving).forEach(node -> context.state().jobs.listRemovals(node.getName()).stream()
-                .filter(job -> job.getSuccessorNode() != 0)
-                .forEach(job -> successorsByServer.put(node.getId(), job.getSuccessorNode())));
+        topology.getNodesList().stream()
+                .filter(NodeInfo::getLeaving)
+                .forEach(node -> context.state().jobs.listRemovals(node.getName()).stream()
+                        .filter(job -> job.getSuccessorNode() != 0)
+                        .forEach(job -> successorsByServer.put(node.getId(), job.getSuccessorNode())));
         return new PlacementSnapshot(
                 topology,
                 servers,
@@ -50,7 +53,8 @@ record PlacementSnapshot(
                         .filter(NodeInfo::getLeaving)
                         .filter(isForced)
                         .map(NodeInfo::getId)
-                        .collect(Collectors.toCollection(TreeSet::new)), successorsByServer,
+                        .collect(Collectors.toCollection(TreeSet::new)),
+                successorsByServer,
                 topology.getShardsList().stream()
                         .filter(shard ->
                                 context.reports().getLeaderNode(shard.getId()) != 0 && !shard.getChangePaused())

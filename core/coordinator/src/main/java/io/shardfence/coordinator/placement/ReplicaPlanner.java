@@ -110,7 +110,8 @@ final class ReplicaPlanner {
         }
         int namedSuccessor = snapshot.successorsByServer().getOrDefault(source, 0);
         if (!isLost.test(source) && !replicas.contains(namedSuccessor) && isAwaited(namedSuccessor)) {
-            blockers.add(getNode(namedSuccessor).getName() + " does not run, and replaces " + getNode(source).getName() + "; start it, or remove it");
+            blockers.add(getNode(namedSuccessor).getName() + " does not run, and replaces "
+                    + getNode(source).getName() + "; start it, or remove it");
             return Optional.empty();
         }
         boolean keepsSpread = !isLost.test(source) && !snapshot.forcedServers().contains(source);
@@ -128,9 +129,15 @@ final class ReplicaPlanner {
         boolean usesForecast = !canKeepPlan && !successors.isEmpty() && remainingForecastCount > 0;
         sortByFullness(successors, usesForecast);
         // The balancer would otherwise move a replica from the server that gets this one to the named successor.
-        int minCost = successors.stream().mapToInt(server -> getSharingCost(replicas, source, server)).min().orElse(0);
-        List<Integer> namedSuccessors = successors.stream().filter(server -> server == namedSuccessor && getSharingCost(replicas, source, server) == minCost).toList();
-        ShardInfo result = beginReplacement(unplanned, source, namedSuccessors).or(() -> beginReplacement(unplanned, source, successors))
+        int minCost = successors.stream()
+                .mapToInt(server -> getSharingCost(replicas, source, server))
+                .min()
+                .orElse(0);
+        List<Integer> namedSuccessors = successors.stream()
+                .filter(server -> server == namedSuccessor && getSharingCost(replicas, source, server) == minCost)
+                .toList();
+        ShardInfo result = beginReplacement(unplanned, source, namedSuccessors)
+                .or(() -> beginReplacement(unplanned, source, successors))
                 .or(() -> canKeepPlan ? Optional.of(shard) : Optional.empty())
                 .or(() -> usesForecast ? planReplacement(unplanned, source, successors) : Optional.empty())
                 .orElse(unplanned);
@@ -144,8 +151,12 @@ final class ReplicaPlanner {
     /** A server that has never run has no recorded disk. It has not failed, so no repair timeout ends the wait for it. */
     private boolean isAwaited(int server) {
         NodeInfo node = nodes.get(server);
-        return node != null && !node.getLeaving() && !servers.available().contains(server) && !servers.inMaintenance().contains(server)
-                && (!servers.lost().contains(server) || snapshot.topology().getDiskSizesList().stream().noneMatch(size -> size.getNode() == server));
+        return node != null
+                && !node.getLeaving()
+                && !servers.available().contains(server)
+                && !servers.inMaintenance().contains(server)
+                && (!servers.lost().contains(server)
+                        || snapshot.topology().getDiskSizesList().stream().noneMatch(size -> size.getNode() == server));
     }
 
     boolean canRebalance(ShardInfo shard) {

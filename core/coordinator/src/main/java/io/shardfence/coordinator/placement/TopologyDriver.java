@@ -1,9 +1,5 @@
 package io.shardfence.coordinator.placement;
 
-import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.context.OperationRates;
 import io.shardfence.coordinator.context.Proposer;
@@ -16,7 +12,11 @@ import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.ShardStatus;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.protocol.wire.UpdateTopology;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /** Activates formed shards, starts, pauses, cancels and completes replica moves, and removes the nodes that have left. */
 public final class TopologyDriver {
@@ -58,11 +58,15 @@ public final class TopologyDriver {
                         .or(() -> supervisor.reviseMove(shard))
                         .or(() -> rates.updateLeaderWeight(shard))
                         .ifPresent(update::addShards));
-        List<NodeInfo> leftNodes = topology.getNodesList().stream().filter(node -> hasLeft(topology, node, servers)).toList();
-        Set<String> leftNames = leftNodes.stream().map(NodeInfo::getName).collect(Collectors.toCollection(TreeSet::new));
+        List<NodeInfo> leftNodes = topology.getNodesList().stream()
+                .filter(node -> hasLeft(topology, node, servers))
+                .toList();
+        Set<String> leftNames =
+                leftNodes.stream().map(NodeInfo::getName).collect(Collectors.toCollection(TreeSet::new));
         // A job commits in one step, so that an abort keeps all of its servers or none.
         leftNodes.stream()
-                .filter(node -> context.state().jobs.listRemovals(node.getName()).stream().allMatch(job -> leftNames.containsAll(job.listRemovedServers())))
+                .filter(node -> context.state().jobs.listRemovals(node.getName()).stream()
+                        .allMatch(job -> leftNames.containsAll(job.listRemovedServers())))
                 .forEach(node -> update.addRemovedNodes(node.getId()));
         update.addAllDiskSizes(repair.planDiskSizes());
         if (isEmpty(update)) {

@@ -1,7 +1,7 @@
 package io.shardfence.coordinator.request;
 
-import io.shardfence.coordinator.state.NodeChanges;
 import io.shardfence.coordinator.context.DailySchedule;
+import io.shardfence.coordinator.state.NodeChanges;
 import io.shardfence.coordinator.state.PositionRange;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.wire.AbandonMode;
@@ -28,7 +28,7 @@ final class CommandValidator {
     private static final int MAX_WINDOW_COUNT = 48;
     private static final int MAX_NEW_SHARD_COUNT = 1024;
     private static final int MAX_CHANGED_NODE_COUNT = 1_000;
-private static final int MAX_PORT = 65_535;
+    private static final int MAX_PORT = 65_535;
     private static final long MAX_STOP_GRACE_MS = 1_000;
     private static final long MIN_REPAIR_TIMEOUT_MS = 1_000;
     private static final long MAX_MAINTENANCE_MS = 7 * 86_400_000L;
@@ -257,7 +257,8 @@ private static final int MAX_PORT = 65_535;
         problems.checkCondition(
                 change.getMoreRemovedCount() == 0 || !change.hasNode(), "more_removed needs remove, and excludes node");
         problems.checkCondition(
-                change.getMoreNodesCount() == 0 || change.getRemove().isEmpty(), "more_nodes needs node, and excludes remove");
+                change.getMoreNodesCount() == 0 || change.getRemove().isEmpty(),
+                "more_nodes needs node, and excludes remove");
         problems.checkCondition(
                 change.getMoreNodesCount() + change.getMoreRemovedCount() < MAX_CHANGED_NODE_COUNT,
                 "one command changes at most " + MAX_CHANGED_NODE_COUNT + " nodes");

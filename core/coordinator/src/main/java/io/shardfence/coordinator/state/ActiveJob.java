@@ -1,13 +1,13 @@
 package io.shardfence.coordinator.state;
 
-import java.util.List;
-import java.util.stream.Stream;
 import io.shardfence.protocol.wire.ChunkRange;
 import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.JobRecord;
 import io.shardfence.protocol.wire.JobState;
 import io.shardfence.protocol.wire.RepositoryJobRecord;
+import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 
 /** A job that has neither committed nor been aborted. */
 public final class ActiveJob {
@@ -16,19 +16,20 @@ public final class ActiveJob {
     static final String REMOVE_NODE = "remove_node";
 
     private final ChunkRange chunks;
- private final int successorNode;
+    private final int successorNode;
     Job job;
     RepositoryJobRecord repositoryJob;
 
     ActiveJob(JobRecord record) {
         job = record.getJob();
         chunks = record.getChunks();
- successorNode = record.getSuccessorNode();
+        successorNode = record.getSuccessorNode();
         repositoryJob = record.getRepositoryJob();
     }
 
     JobRecord toRecord() {
-        JobRecord.Builder record = JobRecord.newBuilder().setJob(job).setChunks(chunks).setSuccessorNode(successorNode);
+        JobRecord.Builder record =
+                JobRecord.newBuilder().setJob(job).setChunks(chunks).setSuccessorNode(successorNode);
         return (isRepositoryJob() ? record.setRepositoryJob(repositoryJob) : record).build();
     }
 
@@ -52,7 +53,8 @@ public final class ActiveJob {
 
     /** Returns the names of the servers that a removal takes out of the cluster in one step. */
     public List<String> listRemovedServers() {
-        return Stream.concat(Stream.of(job.getNode()), job.getMoreNodesList().stream()).toList();
+        return Stream.concat(Stream.of(job.getNode()), job.getMoreNodesList().stream())
+                .toList();
     }
 
     /** Returns the server that should get the replicas of a removal, or 0. */

@@ -1,6 +1,5 @@
 package io.shardfence.coordinator.state;
 
-import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.ReplicaPlacement;
 import io.shardfence.protocol.Topologies;
@@ -18,6 +17,7 @@ import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.protocol.wire.UpdateTopology;
 import java.util.ArrayList;
@@ -48,7 +48,8 @@ public final class NodeActions {
      */
     public Outcome planChange(ChangeNodeCommand change, CoordinatorAction action, Topology.Builder next) {
         List<NodeInfo> spelledNodes = new ArrayList<>(next.getNodesList());
-        for (NodeInfo node : action.getRequiresOneSpelling() ? NodeChanges.listAddedNodes(change) : List.<NodeInfo>of()) {
+        for (NodeInfo node :
+                action.getRequiresOneSpelling() ? NodeChanges.listAddedNodes(change) : List.<NodeInfo>of()) {
             Outcome refusal = NodeChanges.findSecondSpelling(spelledNodes, node);
             if (refusal != null) {
                 return refusal;
@@ -57,7 +58,8 @@ public final class NodeActions {
         }
         for (ActiveJob job : state.jobs.listRemovals(change.getRemove())) {
             if (job.listRemovedServers().size() > 1) {
-                return Outcomes.createRejected("job " + job.getId() + " removes " + change.getRemove() + " together with other servers");
+                return Outcomes.createRejected(
+                        "job " + job.getId() + " removes " + change.getRemove() + " together with other servers");
             }
         }
         Outcome outcome = state.membership.planNodeChange(change, next);
@@ -96,7 +98,8 @@ public final class NodeActions {
             }
             state.membership.publishTopology(next);
             if (beginsJob) {
-                beginRemoval(command, action.getRemovalProgress(), action.getRecordsSuccessor() ? outcome.getNodeId() : 0);
+                beginRemoval(
+                        command, action.getRemovalProgress(), action.getRecordsSuccessor() ? outcome.getNodeId() : 0);
             }
         }
         return outcome;
@@ -120,7 +123,9 @@ public final class NodeActions {
 
     /** Keeps the servers of the {@code aborted} job. {@code alwaysKeepsServer} is false only in the log of an earlier release. */
     void cancelRemoval(ActiveJob aborted, boolean alwaysKeepsServer) {
-        aborted.listRemovedServers().forEach(name -> keepServer(Objects.requireNonNull(state.membership.findNode(name)), aborted, alwaysKeepsServer));
+        aborted.listRemovedServers()
+                .forEach(name -> keepServer(
+                        Objects.requireNonNull(state.membership.findNode(name)), aborted, alwaysKeepsServer));
     }
 
     private void keepServer(NodeInfo server, ActiveJob aborted, boolean alwaysKeepsServer) {
@@ -182,21 +187,27 @@ public final class NodeActions {
         List<Integer> candidates = new ArrayList<>(Membership.getMembers(next, NodeRole.NODE_ROLE_SERVER));
         candidates.removeAll(lostServers);
         ReplicaPlacement placement = new ReplicaPlacement(next);
-        Membership planned = new Membership(CoordinatorCheckpoint.newBuilder().setTopology(next).build());
+        Membership planned = new Membership(
+                CoordinatorCheckpoint.newBuilder().setTopology(next).build());
         for (ShardInfo shard : next.getShardsList()) {
             List<Integer> before = shard.getTargetReplicasList();
             List<Integer> after = before;
             List<String> replacedNames = new ArrayList<>();
             for (int server : before) {
                 String name = planned.getNode(server).getName();
-                Optional<Integer> successor = names.contains(name) ? placement.chooseReplacement(after, server, candidates) : Optional.empty();
+                Optional<Integer> successor = names.contains(name)
+                        ? placement.chooseReplacement(after, server, candidates)
+                        : Optional.empty();
                 if (successor.isPresent()) {
                     after = Topologies.substituteReplica(after, server, successor.orElseThrow());
                     replacedNames.add(name);
                 }
             }
-            Optional<String> refusal = replacedNames.isEmpty() ? Optional.empty() : FailureDomain.findNewlyCritical(planned::getNode, before, after)
-                    .map(domain -> "without " + String.join(" and ", replacedNames) + ", shard " + shard.getId() + " would have its majority in " + domain);
+            Optional<String> refusal = replacedNames.isEmpty()
+                    ? Optional.empty()
+                    : FailureDomain.findNewlyCritical(planned::getNode, before, after)
+                            .map(domain -> "without " + String.join(" and ", replacedNames) + ", shard " + shard.getId()
+                                    + " would have its majority in " + domain);
             if (refusal.isPresent()) {
                 return refusal;
             }
@@ -204,16 +215,21 @@ public final class NodeActions {
         return Optional.empty();
     }
 
-    private void beginRemoval(Command command, JobProgress progress, int successorNode) { Job.Builder job = Job.newBuilder()
+    private void beginRemoval(Command command, JobProgress progress, int successorNode) {
+        Job.Builder job = Job.newBuilder()
                 .setId(command.getId())
                 .setKind(ActiveJob.REMOVE_NODE)
                 .setState(JobState.JOB_STATE_RUNNING)
-                .setNode(command.getChangeNode().getRemove()).addAllMoreNodes(command.getChangeNode().getMoreRemovedList())
+                .setNode(command.getChangeNode().getRemove())
+                .addAllMoreNodes(command.getChangeNode().getMoreRemovedList())
                 .setForce(command.getChangeNode().getForce())
                 .setProgress(progress)
                 .setBeginTimeUs(context.timeUs);
         JobPlanner.findLatencyBudgetUs(command).ifPresent(job::setLatencyBudgetUs);
-        state.jobs.beginJob(new ActiveJob(JobRecord.newBuilder().setJob(job).setSuccessorNode(successorNode).build()));
+        state.jobs.beginJob(new ActiveJob(JobRecord.newBuilder()
+                .setJob(job)
+                .setSuccessorNode(successorNode)
+                .build()));
     }
 
     private void commitRemoval(ActiveJob job) {

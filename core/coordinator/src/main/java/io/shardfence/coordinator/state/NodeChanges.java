@@ -19,18 +19,28 @@ public final class NodeChanges {
     private NodeChanges() {}
 
     public static List<NodeInfo> listAddedNodes(ChangeNodeCommand change) {
-        return change.hasNode() ? Stream.concat(Stream.of(change.getNode()), change.getMoreNodesList().stream()).toList() : List.of();
+        return change.hasNode()
+                ? Stream.concat(Stream.of(change.getNode()), change.getMoreNodesList().stream())
+                        .toList()
+                : List.of();
     }
 
     public static List<String> listRemovedNames(ChangeNodeCommand change) {
-        return change.getRemove().isEmpty() ? List.of() : Stream.concat(Stream.of(change.getRemove()), change.getMoreRemovedList().stream()).toList();
+        return change.getRemove().isEmpty()
+                ? List.of()
+                : Stream.concat(Stream.of(change.getRemove()), change.getMoreRemovedList().stream())
+                        .toList();
     }
 
     static @Nullable Outcome markLeaving(Topology.Builder next, ChangeNodeCommand change, String name) {
         for (NodeInfo.Builder node : next.getNodesBuilderList()) {
             if (node.getName().equals(name)) {
-                if (change.getMoreRemovedCount() > 0 && (node.getLeaving() || node.getRole() != NodeRole.NODE_ROLE_SERVER)) {
-                    return Outcomes.createRejected("node " + name + (node.getLeaving() ? " is named twice, or is leaving already" : " is a coordinator; remove it by itself"));
+                if (change.getMoreRemovedCount() > 0
+                        && (node.getLeaving() || node.getRole() != NodeRole.NODE_ROLE_SERVER)) {
+                    return Outcomes.createRejected("node " + name
+                            + (node.getLeaving()
+                                    ? " is named twice, or is leaving already"
+                                    : " is a coordinator; remove it by itself"));
                 }
                 if (change.hasNode() && change.getNode().getRole() != node.getRole()) {
                     return Outcomes.createRejected("node " + change.getNode().getName() + " cannot replace "

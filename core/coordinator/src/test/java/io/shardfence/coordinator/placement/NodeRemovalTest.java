@@ -1,7 +1,5 @@
 package io.shardfence.coordinator.placement;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import static io.shardfence.coordinator.fixture.FullClusters.FIRST_SERVER;
 import static io.shardfence.coordinator.fixture.FullClusters.SHARD_BYTES;
 import static io.shardfence.coordinator.fixture.FullClusters.createCluster;
@@ -22,6 +20,8 @@ import io.shardfence.protocol.wire.ShardInfo;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class NodeRemovalTest {
     private static final long REBUILD_DURATION_MS = 20_000;
@@ -292,7 +292,8 @@ class NodeRemovalTest {
         cluster.shards.rebuildDurationMs = REBUILD_DURATION_MS;
         int successor = FIRST_SERVER + 5;
         cluster.shards.deadServers.add(successor);
-        cluster.runSuccessfully(Commands.createNodeChange("remove", createRemoval().setNode(Specs.createNode(successor, NodeRole.NODE_ROLE_SERVER))));
+        cluster.runSuccessfully(Commands.createNodeChange(
+                "remove", createRemoval().setNode(Specs.createNode(successor, NodeRole.NODE_ROLE_SERVER))));
         cluster.stepDown();
 
         cluster.scheduler.runFor(10 * REBUILD_DURATION_MS);
@@ -313,7 +314,8 @@ class NodeRemovalTest {
         CoordinatorCluster cluster = createCluster(5, 10, 1, 0.1);
         cluster.shards.deadServers.addAll(List.of(FIRST_SERVER, FIRST_SERVER + 5));
 
-        cluster.runSuccessfully(Commands.createNodeChange("remove", createRemoval().setNode(Specs.createNode(FIRST_SERVER + 5, NodeRole.NODE_ROLE_SERVER))));
+        cluster.runSuccessfully(Commands.createNodeChange(
+                "remove", createRemoval().setNode(Specs.createNode(FIRST_SERVER + 5, NodeRole.NODE_ROLE_SERVER))));
 
         cluster.waitUntilCommitted("remove");
     }
@@ -323,24 +325,27 @@ class NodeRemovalTest {
         CoordinatorCluster cluster = createCluster(6, 8, 1, 0.1);
         cluster.shards.rebuildDurationMs = REBUILD_DURATION_MS / 10;
 
-        cluster.runSuccessfully(Commands.createNodeChange("remove", createRemoval().addMoreRemoved("node-5")));
+        cluster.runSuccessfully(
+                Commands.createNodeChange("remove", createRemoval().addMoreRemoved("node-5")));
 
         assertThat(cluster.getJob("remove").getProgress().getReplicasTotal()).isEqualTo(8);
         cluster.waitUntil(() -> {
-            long leavingCount = cluster.getView().getTopology().getNodesList().stream().filter(NodeInfo::getLeaving).count();
+            long leavingCount = cluster.getView().getTopology().getNodesList().stream()
+                    .filter(NodeInfo::getLeaving)
+                    .count();
             assertThat(leavingCount).isIn(0L, 2L);
- assertThat(List.of(FIRST_SERVER, FIRST_SERVER + 1)).allMatch(server -> cluster.countReplicas(server) <= 4);
+            assertThat(List.of(FIRST_SERVER, FIRST_SERVER + 1)).allMatch(server -> cluster.countReplicas(server) <= 4);
             return leavingCount == 0;
         });
         cluster.waitUntilCommitted("remove");
-        
     }
 
     @Test
     void abortKeepsAllServersOfAJob() {
         CoordinatorCluster cluster = createCluster(6, 8, 1, 0.1);
         cluster.shards.rebuildDurationMs = REBUILD_DURATION_MS;
-        cluster.runSuccessfully(Commands.createNodeChange("both", createRemoval().addMoreRemoved("node-5")));
+        cluster.runSuccessfully(
+                Commands.createNodeChange("both", createRemoval().addMoreRemoved("node-5")));
         assertThat(getRefusal(cluster)).isEqualTo("job both removes node-4 together with other servers");
 
         cluster.runSuccessfully(Commands.createAbort("abort", "both"));
@@ -349,11 +354,19 @@ class NodeRemovalTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"node-4, named twice", "node-1, is a coordinator", "node-99, does not exist", "node-5, only 2 servers would remain"})
+    @CsvSource({
+        "node-4, named twice",
+        "node-1, is a coordinator",
+        "node-99, does not exist",
+        "node-5, only 2 servers would remain"
+    })
     void removalOfSeveralServersIsRefusedAsAWhole(String secondName, String expectedReason) {
         CoordinatorCluster cluster = createCluster(4, 4, 1, 0.3);
 
-        assertThat(cluster.runCommand(Commands.createNodeChange("remove", createRemoval().addMoreRemoved(secondName))).getOutcome().getReason())
+        assertThat(cluster.runCommand(Commands.createNodeChange(
+                                "remove", createRemoval().addMoreRemoved(secondName)))
+                        .getOutcome()
+                        .getReason())
                 .contains(expectedReason);
         assertThat(cluster.getView().getTopology().getNodesList()).noneMatch(NodeInfo::getLeaving);
     }
@@ -363,12 +376,18 @@ class NodeRemovalTest {
         CoordinatorCluster cluster = createCluster(4, 4, 1, 0.3);
         NodeInfo first = Specs.createNode(8, NodeRole.NODE_ROLE_SERVER);
         ChangeNodeCommand.Builder change = ChangeNodeCommand.newBuilder().setNode(first);
-        assertThat(cluster.runCommand(Commands.createNodeChange("twice", change.clone().addMoreNodes(first))).getOutcome().getReason())
+        assertThat(cluster.runCommand(Commands.createNodeChange(
+                                "twice", change.clone().addMoreNodes(first)))
+                        .getOutcome()
+                        .getReason())
                 .isEqualTo("node name node-8 is in use");
 
-        cluster.runSuccessfully(Commands.createNodeChange("add", change.addMoreNodes(Specs.createNode(9, NodeRole.NODE_ROLE_SERVER))));
+        cluster.runSuccessfully(
+                Commands.createNodeChange("add", change.addMoreNodes(Specs.createNode(9, NodeRole.NODE_ROLE_SERVER))));
 
-        assertThat(cluster.getView().getTopology().getNodesList()).hasSize(9).allMatch(node -> node.getName().equals("node-" + node.getId()));
+        assertThat(cluster.getView().getTopology().getNodesList())
+                .hasSize(9)
+                .allMatch(node -> node.getName().equals("node-" + node.getId()));
         assertThat(cluster.getView().getTopology().getJoinIdsMap()).containsKeys(8, 9);
     }
 

@@ -33,7 +33,7 @@ final class RangeTombstones {
         }
         try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
             long footerOffset = file.length() - FOOTER_BYTES;
-            ByteBuffer footer = readBytes(file, footerOffset, FOOTER_BYTES);
+            ByteBuffer footer = wrapBytes(readBytes(file, footerOffset, FOOTER_BYTES));
             if (!FORMAT_VERSIONS.contains(footer.getInt(FORMAT_VERSION_OFFSET))) {
                 throw new IOException(path + " has the table format " + footer.getInt(FORMAT_VERSION_OFFSET));
             }
@@ -57,10 +57,9 @@ final class RangeTombstones {
 
     /** Each entry shares a prefix with the previous key. The offsets of the restart points and their count end the block. */
     private static List<Entry> readBlock(RandomAccessFile file, long offset, int byteCount) throws IOException {
-        ByteBuffer block = readBytes(file, offset, byteCount);
-        int restartCount = block.getInt(byteCount - Integer.BYTES) & RESTART_COUNT_MASK;
-        CodedInputStream input =
-                CodedInputStream.newInstance(block.array(), 0, byteCount - Integer.BYTES * (restartCount + 1));
+        byte[] block = readBytes(file, offset, byteCount);
+        int restartCount = wrapBytes(block).getInt(byteCount - Integer.BYTES) & RESTART_COUNT_MASK;
+        CodedInputStream input = CodedInputStream.newInstance(block, 0, byteCount - Integer.BYTES * (restartCount + 1));
         List<Entry> entries = new ArrayList<>();
         byte[] key = {};
         while (!input.isAtEnd()) {
@@ -76,10 +75,14 @@ final class RangeTombstones {
         return entries;
     }
 
-    private static ByteBuffer readBytes(RandomAccessFile file, long offset, int byteCount) throws IOException {
+    private static byte[] readBytes(RandomAccessFile file, long offset, int byteCount) throws IOException {
         byte[] bytes = new byte[byteCount];
         file.seek(offset);
         file.readFully(bytes);
+        return bytes;
+    }
+
+    private static ByteBuffer wrapBytes(byte[] bytes) {
         return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
     }
 
