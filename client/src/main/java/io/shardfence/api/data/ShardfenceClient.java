@@ -534,7 +534,7 @@ public final class ShardfenceClient implements AutoCloseable {
     /** Returns whether the row matched, and throws for a failure. */
     private static boolean requireDefinite(DataResult result) {
         if (result.isFailure()) {
-            throw new ShardfenceException(result.status(), result.reason());
+            throw new ShardfenceException(result.status(), result.reason()).wrapForFuture();
         }
         return result.status() == Status.OK;
     }

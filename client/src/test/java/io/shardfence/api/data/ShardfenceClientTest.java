@@ -1,5 +1,6 @@
 package io.shardfence.api.data;
 
+import java.util.concurrent.CompletionException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatNullPointerException;
@@ -63,6 +64,28 @@ class ShardfenceClientTest {
                                 () -> client.execute(OperationKind.UNRECOGNIZED, ByteString.EMPTY, ByteString.EMPTY));
                 assertThatNullPointerException()
                         .isThrownBy(() -> client.sendAdminRequest(AdminRequest.getDefaultInstance(), null));
+            }
+        }
+    }
+
+    /** Under overload, stack traces took most of the I/O thread's time. */
+    @Test
+    void refusalCreatesNoStackTrace(@TempDir Path directory) throws IOException {
+        try (ServerSocket coordinator = openListener();
+                ServerSocket server = openListener()) {
+            ClusterFileBuilder builder = new ClusterFileBuilder(directory.resolve("cluster.yaml")).setReplicaCount(1);
+            builder.addNode(NodeEntry.Role.COORDINATOR, Ports.LOOPBACK_HOST, "", coordinator.getLocalPort(), 1, 0);
+            builder.addNode(NodeEntry.Role.SERVER, Ports.LOOPBACK_HOST, "", server.getLocalPort(), 2, 3);
+
+            try (ShardfenceClient client = ShardfenceClient.connect(builder.build(), TIMEOUT)) {
+                Throwable failure = client.set(new byte[1 << 20], new byte[0])
+                        .handle((result, thrown) -> thrown)
+                        .join();
+
+                assertThat(failure).isInstanceOf(CompletionException.class).hasMessageContaining("exceeds the limit");
+                assertThat(failure.getCause()).isInstanceOf(ShardfenceException.class);
+                assertThat(failure.getStackTrace()).isEmpty();
+                assertThat(failure.getCause().getStackTrace()).isEmpty();
             }
         }
     }

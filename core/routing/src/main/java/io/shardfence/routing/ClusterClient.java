@@ -117,6 +117,16 @@ public final class ClusterClient implements Endpoint {
     }
 
     /**
+     * Returns whether a caller that can wait should start another operation. After false, it asks again when one of its own ends.
+     *
+     * @param callerOperationCount the caller's unfinished operations
+     * @param callerCount the callers that have any
+     */
+    public boolean admitsOperation(int callerOperationCount, int callerCount) {
+        return operations.admitsOperation(callerOperationCount, callerCount);
+    }
+
+    /**
      * Reads or writes one key, applying a write at most once. Concurrent operations may take effect in any order, except
      * unconditional SETs of one key, which take effect in the order of the calls. A write that has timed out or was
      * cancelled never takes effect after a write of its key that begins later, from any client.

@@ -72,7 +72,8 @@ final class DataOperations {
     private final RequestBatcher batcher;
     private final WriteConfirmations confirmations;
     private final Int2LongLinkedOpenHashMap nextWatchTimesMs = new Int2LongLinkedOpenHashMap();
-    private final SendWindows windows = new SendWindows(this::startOperation);
+    private final AdmissionLimit admissionLimit = new AdmissionLimit();
+    private final SendWindows windows = new SendWindows(this::startOperation, admissionLimit);
     final AbandonedWrites abandonedWrites;
     private final SetChains chains = new SetChains();
     private final long session;
@@ -100,6 +101,12 @@ final class DataOperations {
 
     int getPendingCount() {
         return pending.size() + windows.getQueuedCount();
+    }
+
+    boolean admitsOperation(int callerOperationCount, int callerCount) {
+        return callerOperationCount == 0
+                || (pendingBytes < MAX_PENDING_BYTES / 2
+                        && admissionLimit.admitsOperation(callerOperationCount, callerCount, getPendingCount()));
     }
 
     Cancellable execute(
@@ -592,6 +599,7 @@ final class DataOperations {
     private void scheduleSweep(long nowMs) {
         if (!sweepScheduled && getPendingCount() > 0) {
             sweepScheduled = true;
+            admissionLimit.advanceInterval(nowMs);
             long intervalMs = MIN_SWEEP_INTERVAL_MS + pending.size() / SWEPT_OPERATIONS_PER_MS;
             env.scheduler().schedule(intervalMs, () -> sweepOperations(nowMs + intervalMs));
         }

@@ -20,6 +20,7 @@ final class SendWindows {
 
     private final Int2ObjectLinkedOpenHashMap<Window> windows = new Int2ObjectLinkedOpenHashMap<>();
     private final Consumer<PendingOperation> starter;
+    private final AdmissionLimit admissionLimit;
     private int queuedCount;
     private long overloadedUntilMs = Long.MIN_VALUE;
 
@@ -29,8 +30,9 @@ final class SendWindows {
         private int inFlightCount;
     }
 
-    SendWindows(Consumer<PendingOperation> starter) {
+    SendWindows(Consumer<PendingOperation> starter, AdmissionLimit admissionLimit) {
         this.starter = starter;
+        this.admissionLimit = admissionLimit;
     }
 
     int getQueuedCount() {
@@ -57,6 +59,7 @@ final class SendWindows {
             operation.queuedWindow = window;
             queuedCount++;
         }
+        admissionLimit.onFirstAttemptAccepted();
         return true;
     }
 
@@ -69,6 +72,7 @@ final class SendWindows {
         if (operation.window != null) {
             operation.window.inFlightCount--;
             operation.window = null;
+            admissionLimit.onFirstAttemptEnded();
         }
     }
 
@@ -96,6 +100,7 @@ final class SendWindows {
         for (Window window : windows.values()) {
             while (!window.queue.isEmpty() && nowMs >= window.queue.getFirst().deadlineMs) {
                 expired.add(removeOldest(window));
+                admissionLimit.onFirstAttemptEnded();
             }
         }
         return expired;

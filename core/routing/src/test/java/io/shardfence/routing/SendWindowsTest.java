@@ -1,5 +1,7 @@
 package io.shardfence.routing;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.shardfence.protocol.wire.ResultCode.RESULT_CODE_OK;
 import static io.shardfence.protocol.wire.ResultCode.RESULT_CODE_UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -122,6 +124,49 @@ class SendWindowsTest {
                 .extracting(DataResult::status)
                 .containsExactly(Status.OVERLOADED, Status.OVERLOADED);
         assertThat(cluster.operations).hasSize(SendWindows.WINDOW_SIZE);
+    }
+
+    /** Each caller has an endless backlog. The first rate is that of a server that has just started. */
+    @ParameterizedTest
+    @CsvSource({"20, 1", "20, 300", "500, 1", "500, 300"})
+    void callersThatWaitForAdmissionKeepTheServerBusyAndGetNoErrors(int servedPerStep, int callerCount) {
+        int[] operationCounts = new int[callerCount];
+        int[] answeredCounts = new int[callerCount];
+        for (int step = 0; step < 400; step++) {
+            for (int caller = 0; caller < callerCount; caller++) {
+                int index = caller;
+                while (cluster.client.admitsOperation(operationCounts[index], callerCount)) {
+                    operationCounts[index]++;
+                    ByteString key = ByteString.copyFromUtf8(step + ":" + index + ":" + operationCounts[index]);
+                    cluster.client.execute(OperationKind.OPERATION_KIND_SET, key, ByteString.EMPTY, 1_800, result -> {
+                        assertThat(result.status()).isEqualTo(Status.OK);
+                        operationCounts[index]--;
+                        answeredCounts[index]++;
+                    });
+                }
+            }
+            cluster.scheduler.runFor(10);
+            assertThat(cluster.operations.size()).isGreaterThanOrEqualTo(servedPerStep);
+            for (int index = 0; index < servedPerStep; index++) {
+                cluster.sendResult(cluster.takeOperation(), RESULT_CODE_OK);
+            }
+        }
+
+        assertThat(IntStream.of(answeredCounts).min().orElseThrow())
+                .isGreaterThan(400 * servedPerStep / callerCount / 3);
+    }
+
+    @Test
+    void operationsThatAreBeingRetriedDoNotCountAgainstAdmission() {
+        startWrites(AdmissionLimit.MIN_LIMIT);
+        assertThat(cluster.client.admitsOperation(500, 100)).isFalse();
+
+        cluster.operationListener =
+                sent -> cluster.scheduler.defer(() -> cluster.sendResult(sent, RESULT_CODE_UNAVAILABLE));
+        cluster.sendResult(cluster.takeOperation(), RESULT_CODE_UNAVAILABLE);
+
+        assertThat(cluster.client.getPendingCount()).isEqualTo(AdmissionLimit.MIN_LIMIT);
+        assertThat(cluster.client.admitsOperation(500, 100)).isTrue();
     }
 
     private void setValue(String value, long timeoutMs) {

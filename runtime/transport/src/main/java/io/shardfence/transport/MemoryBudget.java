@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * Limits the input and the replies that the connections of one process hold. It is confined to the event loop.
  *
  * <p>A connection reserves bytes before it reads input or asks for a value. It may work ahead up to a share of the free
- * bytes, and waits in a FIFO queue for what it cannot do without. While any connection waits, those whose clients have
+ * bytes, and waits in a FIFO queue for what it cannot do without. A reserve, of which an account gets only
+ * a share, lets those that hold little pass those that hold much. While any connection waits, those whose clients have
  * stalled are closed. See journal/decisions/memory-budget.md.
  */
 public final class MemoryBudget {
@@ -26,6 +27,7 @@ public final class MemoryBudget {
     static final int MAX_SILENT_TICK_COUNT = 4;
 
     private static final int FREE_SHARE_DIVISOR = 5;
+    private static final int RESERVE_DIVISOR = 16;
 
     private final EventExecutor executor;
     private final Consumer<String> warningLog;
@@ -79,6 +81,13 @@ public final class MemoryBudget {
         return usedBytes + byteCount <= reservableBytes || overdraftHolder == null || overdraftHolder == account;
     }
 
+    /** Each grant lowers the share, so large accounts stop growing while the reserve still has room for any smaller one. */
+    private boolean isWithinReserveShare(long accountBytes) {
+        long overdraftBytes = overdraftHolder == null ? 0 : overdraftHolder.heldBytes - overdraftBaseBytes;
+        long freeBytes = limitBytes / RESERVE_DIVISOR - Math.max(0, usedBytes - overdraftBytes - reservableBytes);
+        return accountBytes <= Math.max(GUARANTEED_BYTES, freeBytes / FREE_SHARE_DIVISOR);
+    }
+
     private void wakeFirstWaiter() {
         if (!waiters.isEmpty()) {
             Account first = waiters.iterator().next();
@@ -100,6 +109,9 @@ public final class MemoryBudget {
         long missingBytes = usedBytes - (waiters.isEmpty() ? limitBytes - 1 : reservableBytes);
         for (Account waiter : waiters) {
             missingBytes += waiter.requestedBytes;
+            if (isWithinReserveShare(waiter.heldBytes + waiter.requestedBytes)) {
+                waiter.onAvailable.run();
+            }
         }
         for (Account account : List.copyOf(accounts)) {
             if (missingBytes > 0 && account.countStallTick()) {
@@ -133,7 +145,7 @@ public final class MemoryBudget {
         /** Reserves bytes for working ahead. After a refusal, the caller tries again when its own work has progressed. */
         public boolean tryReserveBytes(long byteCount) {
             long newBytes = heldBytes + byteCount;
-            boolean granted = newBytes <= GUARANTEED_BYTES
+            boolean granted = isWithinReserveShare(newBytes)
                     || (waiters.isEmpty() && newBytes <= (reservableBytes - usedBytes) / FREE_SHARE_DIVISOR);
             if (granted) {
                 addBytes(byteCount);
@@ -143,7 +155,7 @@ public final class MemoryBudget {
 
         /** Reserves bytes that the connection needs for any progress. After a refusal, {@code onAvailable} runs. */
         public boolean reserveBytes(long byteCount) {
-            if (heldBytes + byteCount > GUARANTEED_BYTES) {
+            if (!isWithinReserveShare(heldBytes + byteCount)) {
                 boolean isNext = waiters.isEmpty() || waiters.iterator().next() == this || overdraftHolder == this;
                 if (!isNext || !canGrant(this, byteCount)) {
                     requestedBytes = byteCount;

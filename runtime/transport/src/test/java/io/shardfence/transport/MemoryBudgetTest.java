@@ -1,5 +1,8 @@
 package io.shardfence.transport;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -47,6 +50,37 @@ class MemoryBudgetTest {
         assertThat(second.reserveBytes(MIB)).isFalse();
         assertThat(first.reserveBytes(2 * MIB)).isTrue();
         assertThat(wokenNames).containsExactly("first", "second");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 40, 100})
+    void accountThatHoldsLittlePassesThoseWhosePartialRepliesFillTheBudget(int holderCount) {
+        List<Account> holders = IntStream.range(0, holderCount)
+                .mapToObj(index -> openAccount("holder"))
+                .toList();
+        for (int round = 0; round < 1_000; round++) {
+            holders.forEach(holder -> holder.reserveBytes(10 << 10));
+        }
+        assertThat(openAccount("large").reserveBytes(10 * MIB)).isFalse();
+
+        assertThat(openAccount("medium").reserveBytes(2 * MemoryBudget.GUARANTEED_BYTES))
+                .isTrue();
+    }
+
+    @Test
+    void waiterIsWokenOnceItsRequestFitsItsShareOfTheReserve() {
+        exhaustBudget();
+        Account unreserved = openAccount("unreserved");
+        unreserved.addBytes(RESERVABLE_BYTES + 5 * MIB);
+        assertThat(openAccount("large").reserveBytes(10 * MIB)).isFalse();
+        Account medium = openAccount("medium");
+        assertThat(medium.reserveBytes(100_000)).isFalse();
+
+        unreserved.addBytes(-5 * MIB);
+        runTicks(1);
+
+        assertThat(wokenNames).containsExactly("medium");
+        assertThat(medium.reserveBytes(100_000)).isTrue();
     }
 
     @Test

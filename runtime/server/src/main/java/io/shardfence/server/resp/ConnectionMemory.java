@@ -9,10 +9,13 @@ final class ConnectionMemory {
     /** The large values on their way to or from shards. */
     final MemoryBudget.Account transfers;
 
+    final Admission.Share admission;
+
     int runningOperationCount;
     boolean hasUnsentOutput;
 
     ConnectionMemory(RouterContext router, Runnable onAvailable, Runnable onEviction) {
+        admission = router.admission().openShare();
         bytes = router.memoryBudget().openAccount(onAvailable, onEviction);
         transfers = router.transferBudget().openAccount(onAvailable, onEviction);
     }

@@ -27,6 +27,9 @@ interface Keyspace {
             long timeoutMs,
             Consumer<DataResult> callback);
 
+    /** See {@link ClusterClient#admitsOperation}. */
+    boolean admitsOperation(int callerOperationCount, int callerCount);
+
     /** See {@link ClusterClient#prepareAbandonment}. */
     Consumer<Caller> prepareAbandonment();
 
@@ -56,6 +59,11 @@ interface Keyspace {
                     long timeoutMs,
                     Consumer<DataResult> callback) {
                 return client.executeWithReplyLimit(caller, kind, key, value, maxValueBytes, timeoutMs, callback);
+            }
+
+            @Override
+            public boolean admitsOperation(int callerOperationCount, int callerCount) {
+                return client.admitsOperation(callerOperationCount, callerCount);
             }
 
             @Override

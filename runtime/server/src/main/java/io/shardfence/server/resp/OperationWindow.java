@@ -89,6 +89,7 @@ final class OperationWindow {
     boolean hasCapacity() {
         return operationCount < MAX_OPERATION_COUNT
                 && ready.isEmpty()
+                && memory.admission.hasCapacity(operationCount)
                 && (long) operationCount * recentValueBytes < MAX_EXPECTED_BYTES;
     }
 

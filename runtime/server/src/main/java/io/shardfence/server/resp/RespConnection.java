@@ -38,7 +38,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     /** More than a connection reads by itself under memory pressure, with the TLS record that may follow its last read. */
     private static final int MAX_FORCED_INPUT_BYTES = 4 * MAX_READ_BYTES;
 
-    private static final int MAX_TURN_COMMAND_COUNT = 1_024;
+    private static final int MAX_TURN_COMMAND_COUNT = 256;
 
     private final Channel channel;
     private final RouterContext router;
@@ -309,6 +309,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         memory.bytes.setClientWait(
                 replies.isWriting() ? ClientWait.OUTPUT : isInsideCommand ? ClientWait.INPUT : ClientWait.NONE);
         memory.finishTurn();
+        memory.admission.finishTurn(window.getOperationCount());
         if (closing && replies.isEmpty()) {
             var unused = channel.close();
         }

@@ -55,6 +55,7 @@ public final class RespServer {
         this.router = new RouterContext(
                 keyspace,
                 new ServerInfo(keyspace),
+                new Admission(keyspace),
                 new LoopMonitor(executor),
                 new TurnQueue(executor),
                 budget,

@@ -13,6 +13,7 @@ import java.util.function.Function;
 record RouterContext(
         Keyspace keyspace,
         ServerInfo info,
+        Admission admission,
         LoopMonitor monitor,
         TurnQueue turns,
         MemoryBudget memoryBudget,

@@ -34,6 +34,9 @@ import java.util.function.Consumer;
 
 /** Rows in memory. Pending operations take effect in a seeded random order, as they may on different shards. */
 final class FakeKeyspace implements Keyspace {
+    /** The callers share it equally. */
+    int operationLimit = Integer.MAX_VALUE;
+
     private static final Comparator<RowCursor> ROW_ORDER = Comparator.comparing(
                     RowCursor::getPosition, Long::compareUnsigned)
             .thenComparing(RowCursor::getKey, ByteString.unsignedLexicographicalComparator());
@@ -98,6 +101,11 @@ final class FakeKeyspace implements Keyspace {
             pending.add(operation);
         }
         return () -> cancelledCount++;
+    }
+
+    @Override
+    public boolean admitsOperation(int callerOperationCount, int callerCount) {
+        return (long) callerOperationCount * callerCount < operationLimit;
     }
 
     @Override
