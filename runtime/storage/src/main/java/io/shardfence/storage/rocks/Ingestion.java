@@ -1,5 +1,8 @@
 package io.shardfence.storage.rocks;
 
+import java.util.stream.Stream;
+import java.util.List;
+import java.util.Arrays;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.KeyValueStore.FailureRecord;
 import java.nio.file.Path;
@@ -61,6 +64,21 @@ final class Ingestion implements Write {
             readRange();
         }
         return range.join();
+    }
+
+    /** Returns whether this write may change {@code key}. It never waits. */
+    boolean mayChange(byte[] key) {
+        return !range.isDone()
+                || overlaps(KeyRange.createClosed(key, key))
+                || (failureRecord != null && Arrays.equals(failureRecord.key(), key));
+    }
+
+    /** Returns the ranges that this write may have changed. It must have ended. */
+    List<KeyRange> listChangedRanges() {
+        Optional<KeyRange> failureRange = Optional.ofNullable(failureRecord)
+                .filter(record -> !hasSucceeded())
+                .map(record -> KeyRange.createClosed(record.key(), record.key()));
+        return Stream.concat(loadRange().stream(), failureRange.stream()).toList();
     }
 
     /** Returns whether {@link #awaitIfOverlapping} would wait for the disk. */

@@ -7,6 +7,12 @@ import org.jspecify.annotations.Nullable;
 /** What the overlay held for a key: its latest write, if any, and the later ingestions, which may replace it. */
 @SuppressWarnings("ArrayRecordComponent")
 record KeyLookup(byte[] key, @Nullable Write write, List<Ingestion> laterIngestions) {
+    /** Returns whether the database has the current value, so that the {@link RowCache} may stand in for it. */
+    boolean isCacheable() {
+        return write == null
+                && (laterIngestions.isEmpty() || laterIngestions.stream().noneMatch(ingestion -> ingestion.mayChange(key)));
+    }
+
     boolean mayBlock() {
         return !laterIngestions.isEmpty()
                 && laterIngestions.stream().anyMatch(ingestion -> ingestion.mayBlock(KeyRange.createClosed(key, key)));

@@ -26,17 +26,24 @@ final class Overlay {
     private final ArrayDeque<Batch> batches = new ArrayDeque<>(List.of(new Batch()));
 
     private final ArrayDeque<Ingestion> ingestions = new ArrayDeque<>();
+    private final RowCache cache;
     private long nextIndex;
     private int handedOverWriteCount;
     private long committedByteCount;
     private long newByteCount;
 
+    Overlay(RowCache cache) {
+        this.cache = cache;
+    }
+
     void addPoint(byte[] key, byte @Nullable [] value) {
+        cache.onWrite(key, value);
         Write.Point point = new Write.Point(nextIndex, key, value);
         addWrite(point, point.getByteCount()).points.put(point, point);
     }
 
     void addRangeDeletion(KeyRange range) {
+        cache.invalidateRange(range);
         Write deletion = new Write.RangeDeletion(nextIndex, range);
         addWrite(deletion, range.start().length + range.end().length)
                 .rangeDeletions
@@ -148,7 +155,10 @@ final class Overlay {
         while (batches.getLast().written) {
             Batch batch = batches.removeLast();
             committedByteCount -= batch.byteCount;
-            ingestions.removeIf(ingestion -> ingestion.index() < batch.endIndex);
+            while (!ingestions.isEmpty() && ingestions.element().index() < batch.endIndex) {
+                // Its range is known only now. Until now KeyLookup.isCacheable has kept its keys from the cache.
+                ingestions.remove().listChangedRanges().forEach(cache::invalidateRange);
+            }
         }
     }
 

@@ -17,7 +17,7 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
 /**
- * Point reads. The first few of a turn stay on the logic thread if a memtable or the block cache answers them. The others
+ * Point reads. Of the keys that the {@link RowCache} lacks, the first few of a turn stay on the logic thread if a memtable or the block cache answers them. The others
  * go to the reader threads together, at the end of the turn.
  */
 final class PointReader {
@@ -43,12 +43,14 @@ final class PointReader {
     private final AtomicLong readCount = new AtomicLong();
     private final ConcurrentSkipListSet<Long> runningReadIds = new ConcurrentSkipListSet<>();
     private final DeletedRanges deletedRanges;
+    private final RowCache cache;
     private final ReadOptions cacheOnlyOptions;
     private final Holder<byte[]> cachedValue = new Holder<>();
     private final List<PendingKey> pendingKeys = new ArrayList<>();
     private int turnKeyCount;
 
-    PointReader(StateDatabase database, StoreThreads threads, BackgroundErrors errors, DeletedRanges deletedRanges) {
+    PointReader(StateDatabase database, StoreThreads threads, BackgroundErrors errors, DeletedRanges deletedRanges, RowCache cache) {
+        this.cache = cache;
         this.deletedRanges = deletedRanges;
         this.database = database;
         this.threads = threads;
@@ -62,9 +64,23 @@ final class PointReader {
     }
 
     void read(Overlay overlay, List<byte[]> keys, long maxBytes, Consumer<List<byte @Nullable []>> onValues) {
-        Results results = new Results(keys.size(), maxBytes, onValues);
+        List<CacheMiss> misses = new ArrayList<>();
+        Results results = new Results(keys.size(), maxBytes, values -> {
+            for (CacheMiss miss : misses) {
+                if (!KeyValueStore.isOmitted(values.get(miss.index()))) {
+                    cache.addValue(miss.key(), values.get(miss.index()), miss.changeCount());
+                }
+            }
+            onValues.accept(values);
+        });
         for (int index = 0; index < keys.size(); index++) {
             KeyLookup lookup = overlay.lookUp(keys.get(index));
+            if (lookup.isCacheable()) {
+                if (readFromCache(lookup.key(), results, index)) {
+                    continue;
+                }
+                misses.add(new CacheMiss(lookup.key(), index, cache.getChangeCount()));
+            }
             if (turnKeyCount++ == 0) {
                 threads.runOnLogicThread(this::finishTurn);
             }
@@ -150,6 +166,16 @@ final class PointReader {
         }
     }
 
+    private boolean readFromCache(byte[] key, Results results, int index) {
+        byte[] value = results.logicThreadByteCount < MAX_LOGIC_THREAD_BYTES ? cache.getValue(key) : RowCache.MISS;
+        if (value == RowCache.MISS) {
+            return false;
+        }
+        results.logicThreadByteCount += value == null ? 0 : value.length;
+        results.setValue(index, value);
+        return true;
+    }
+
     private boolean readFromMemory(KeyLookup lookup, Results results, int index) {
         if (lookup.mayBlock()) {
             return false;
@@ -185,6 +211,9 @@ final class PointReader {
             return false;
         }
     }
+
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    private record CacheMiss(byte[] key, int index, long changeCount) {}
 
     private record PendingKey(KeyLookup lookup, Results results, int index) {}
 

@@ -50,8 +50,8 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     private final RocksSnapshot.Context snapshotContext;
     private final Checkpoints checkpoints;
     private final ManualCompactions compactions;
-    private final Overlay overlay = new Overlay();
     private final AtomicBoolean removingTombstones = new AtomicBoolean();
+    private final Overlay overlay;
 
     /** Callbacks and background failures go to {@code logicExecutor}. */
     public RocksStateStore(Path directory, StateStoreOptions options, Executor logicExecutor) {
@@ -101,7 +101,9 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
         }
         flusher = new Flusher(database, threads, deletedRanges);
         writer = new StoreWriter(database, threads, flusher, deletedRanges, views, monitor, errors);
-        reader = new PointReader(database, threads, errors, deletedRanges);
+        RowCache cache = new RowCache(sizes.getRowCacheBytes());
+        overlay = new Overlay(cache);
+        reader = new PointReader(database, threads, errors, deletedRanges, cache);
         snapshotContext = new RocksSnapshot.Context(database, threads, errors, views, writer, tableFiles);
         threads.writer.submit(() ->
                 writer.deletePreservedRows(PreservedRows.getRangeThrough(database.rocks.getLatestSequenceNumber())));

@@ -52,9 +52,15 @@ record StoreSizes(long memoryBudgetBytes, long diskCapacityBytes) {
         return (int) Math.min(memoryBudgetBytes / 32 / OPEN_FILE_BYTES, maxCount);
     }
 
+    /** The JVM limits its direct buffers to the size of the heap, and the network needs most of that. */
+    long getRowCacheBytes() {
+        return Math.min(memoryBudgetBytes / 8, Runtime.getRuntime().maxMemory() / 4);
+    }
+
     /** The block cache holds the indexes and filters too. */
     long getCacheBytes() {
         return memoryBudgetBytes
+                - getRowCacheBytes()
                 - getOverlayBytes()
                 - getChangedKeyBytes()
                 - 2 * getMemtableBytes()
