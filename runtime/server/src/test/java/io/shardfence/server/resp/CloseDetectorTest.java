@@ -210,9 +210,13 @@ class CloseDetectorTest {
     void singleWriteThatWaitedForMemoryIsConfirmedOnceItsSocketStaysEmpty() {
         MemoryBudget.Account other = connection.budget.openAccount(() -> {}, () -> {});
         assertThat(other.reserveBytes(connection.budget.getLimitBytes())).isTrue();
+        // The overdraft leaves the reserve free, so other bytes must fill that.
+        MemoryBudget.Account unreserved = connection.budget.openAccount(() -> {}, () -> {});
+        unreserved.addBytes(connection.budget.getLimitBytes());
         connection.sendBytes(encodeCommand("SET", "contended", "v".repeat(50_000)));
         connection.runLoop(2_000);
 
+        unreserved.addBytes(-connection.budget.getLimitBytes());
         other.addBytes(-connection.budget.getLimitBytes());
         connection.runLoop(1);
         assertThat(keyspace.getPendingCount()).isZero();

@@ -115,6 +115,8 @@ class RespConnectionTest {
         }
         MemoryBudget.Account other = connection.budget.openAccount(() -> {}, () -> {});
         assertThat(other.reserveBytes(connection.budget.getLimitBytes())).isTrue();
+        // The overdraft leaves the reserve free, so other bytes must fill that.
+        connection.budget.openAccount(() -> {}, () -> {}).addBytes(connection.budget.getLimitBytes());
 
         assertThat(connection.runCommand("SCAN", "0")).startsWith("*2\r\n").contains("*16\r\n");
     }
