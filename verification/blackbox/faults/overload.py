@@ -107,7 +107,10 @@ def overload_cluster(injector: Injector) -> None:
     )
     stops = [each for each in record.attempts if each.kind == "stop" and begin_s < each.begin_s and each.end_s < end_s]
     record.add_expectation("overload", "a stop returned ok", any(each.status == "ok" for each in stops), True)
-    record.add_expectation("overload", "load was shed", counts["OVERLOADED"] > 0, True)
+    acknowledged_rate = counts["OK"] / (end_s - begin_s)
+    record.add_expectation(
+        "overload", "load was shed or slowed", counts["OVERLOADED"] > 0 or acknowledged_rate < 1.8 * sustainable_rate, True
+    )
     record.add_expectation(
         "overload", "undocumented replies", sorted(counts.keys() - {"OK", "OVERLOADED", "UNAVAILABLE", "UNKNOWN"}), []
     )

@@ -44,6 +44,9 @@ public final class EventLoopRuntime implements Executor, AutoCloseable {
     /** Null in a client. */
     private final @Nullable LaneRouter laneRouter;
 
+    /** Null in a node, whose own threads cannot outrun its loop as a client's callers can. */
+    private final @Nullable SlicedExecutor callerTasks;
+
     private final Environment environment;
     private final SocketBudget sockets;
 
@@ -74,6 +77,7 @@ public final class EventLoopRuntime implements Executor, AutoCloseable {
         network = networkFactory.apply(false);
         eventLoop = network.getEventLoop();
         scheduler = network.getScheduler();
+        callerTasks = nodeId == 0 ? new SlicedExecutor(eventLoop) : null;
         laneRouter = nodeId == 0 ? null : new LaneRouter(nodeId, network, networkFactory.apply(true));
         Network allLanes = laneRouter == null ? network : laneRouter;
         environment = new Environment(
@@ -132,7 +136,11 @@ public final class EventLoopRuntime implements Executor, AutoCloseable {
      */
     @Override
     public void execute(Runnable task) {
-        network.execute(task);
+        if (callerTasks == null) {
+            network.execute(task);
+        } else {
+            callerTasks.execute(() -> scheduler.runLogic(task));
+        }
     }
 
     /** Runs {@code task} on the event loop and waits. An exception goes to the caller instead of {@code onFailure}. */
@@ -141,7 +149,7 @@ public final class EventLoopRuntime implements Executor, AutoCloseable {
             return task.get();
         }
         try {
-            return CompletableFuture.supplyAsync(task, eventLoop).join();
+            return CompletableFuture.supplyAsync(task, callerTasks == null ? eventLoop : callerTasks).join();
         } catch (CompletionException e) {
             throw e.getCause() instanceof RuntimeException cause ? cause : e;
         }
