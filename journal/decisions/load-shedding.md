@@ -6,6 +6,8 @@ At twice the sustainable write rate, throughput halved. A router had up to 65,53
 together, and a refused operation is retried three times. One server counted 1.44 million refusals and 0.79 million successes. The sweep
 over the pending operations took another 11% of its event loop.
 
+A router now [slows its clients](backpressure.md) before these limits are reached.
+
 ## Options
 
 | Option, compared by reasoning | Why not |

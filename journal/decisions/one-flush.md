@@ -34,6 +34,16 @@ torn-1 had rejected slots because a start cannot tell whether the last commit wa
 
 `slots.pml` has torn pages, kills and failed syncs, also during a recovery and a rotation: 627,956 states, and 111,740 with the second sync and a damaged page. Each of its six races breaks a property.
 
+Three servers of 8 cores each on a quiet machine with one disk, three alternating runs of 2 s, in µs. The later version also had the [row cache](row-cache.md) and [backpressure](backpressure.md), which these loads do not use.
+
+| `SET` of 256 bytes | Two flushes | One |
+|---|---|---|
+| Median at 5,000 a second | 1,568, 1,504, 1,632 | 1,136, 1,200, 1,584 |
+| p99 | 6,208, 5,632, 4,992 | 4,224, 5,120, 6,528 |
+| Median of one blocking client | 1,344, 1,152, 1,264 | 1,000, 1,072, 1,200 |
+
+The third run of the later version was slower in every case, reads included. Pipelined throughput did not change.
+
 ## Cost
 
 16 KiB for each segment, one more buffered write of 8 KiB for each commit, and a direct read of the newest segment at a start. In a group of three or more, damage to the last commit before a power failure is repaired as an old disk, and is not reported.

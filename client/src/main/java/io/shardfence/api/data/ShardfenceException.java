@@ -1,7 +1,7 @@
 package io.shardfence.api.data;
 
-import java.util.concurrent.CompletionException;
 import io.shardfence.client.DataResult;
+import java.util.concurrent.CompletionException;
 
 /**
  * A failed request. Unless the status is {@code UNKNOWN}, a write was not applied and never will be. It has no stack trace,

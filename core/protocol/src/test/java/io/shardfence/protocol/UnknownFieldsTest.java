@@ -2,11 +2,14 @@ package io.shardfence.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor.JavaType;
 import com.google.protobuf.UnknownFieldSet;
 import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.ShardEntry;
 import io.shardfence.protocol.wire.Transaction;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class UnknownFieldsTest {
@@ -37,6 +40,20 @@ class UnknownFieldsTest {
 
         assertThat(UnknownFields.findField(entry.build())).isEqualTo("value 9000 of MovePhase");
         assertThat(UnknownFields.discardFields(entry.build())).isEqualTo(entry.build());
+    }
+
+    @Test
+    void checkOfAnOperationCoversEveryFieldThatCanHoldAnUnknownValue() {
+        assertThat(Operation.getDescriptor().getFields())
+                .filteredOn(field -> field.getJavaType() == JavaType.ENUM || field.getJavaType() == JavaType.MESSAGE)
+                .extracting(FieldDescriptor::getName)
+                .containsExactly("kind");
+        assertThat(List.of(
+                        Operation.newBuilder().setKindValue(1).build(),
+                        Operation.newBuilder().setKindValue(9_000).build(),
+                        Operation.newBuilder().setUnknownFields(LATER_FIELD).build()))
+                .map(UnknownFields::hasUnknownField)
+                .containsExactly(false, true, true);
     }
 
     @Test

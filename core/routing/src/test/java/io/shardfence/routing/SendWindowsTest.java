@@ -1,7 +1,5 @@
 package io.shardfence.routing;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.shardfence.protocol.wire.ResultCode.RESULT_CODE_OK;
 import static io.shardfence.protocol.wire.ResultCode.RESULT_CODE_UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +13,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SendWindowsTest {
     private final ScriptedCluster cluster = new ScriptedCluster();

@@ -88,7 +88,7 @@ final class OperationHandler {
 
     void handleOperation(PendingOperation pending) {
         Operation operation = pending.operation();
-        if (UnknownFields.findField(operation) != null
+        if (UnknownFields.hasUnknownField(operation)
                 || WriteActions.hasUnknownRowField(operation)
                 || operation.getKey().size() > Limits.MAX_KEY_BYTES
                 || operation.getValue().size() > Transactions.getMaxValueBytes(operation.getKind())

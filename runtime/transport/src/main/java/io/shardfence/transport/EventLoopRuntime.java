@@ -149,7 +149,8 @@ public final class EventLoopRuntime implements Executor, AutoCloseable {
             return task.get();
         }
         try {
-            return CompletableFuture.supplyAsync(task, callerTasks == null ? eventLoop : callerTasks).join();
+            return CompletableFuture.supplyAsync(task, callerTasks == null ? eventLoop : callerTasks)
+                    .join();
         } catch (CompletionException e) {
             throw e.getCause() instanceof RuntimeException cause ? cause : e;
         }

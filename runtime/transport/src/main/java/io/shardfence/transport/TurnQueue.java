@@ -1,9 +1,9 @@
 package io.shardfence.transport;
 
-import org.jspecify.annotations.Nullable;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the turns of client connections round-robin, after the input that is ready has been read, and for a limited time

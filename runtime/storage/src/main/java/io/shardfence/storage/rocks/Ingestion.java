@@ -1,14 +1,14 @@
 package io.shardfence.storage.rocks;
 
-import java.util.stream.Stream;
-import java.util.List;
-import java.util.Arrays;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.KeyValueStore.FailureRecord;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

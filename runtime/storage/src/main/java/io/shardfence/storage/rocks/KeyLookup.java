@@ -10,7 +10,8 @@ record KeyLookup(byte[] key, @Nullable Write write, List<Ingestion> laterIngesti
     /** Returns whether the database has the current value, so that the {@link RowCache} may stand in for it. */
     boolean isCacheable() {
         return write == null
-                && (laterIngestions.isEmpty() || laterIngestions.stream().noneMatch(ingestion -> ingestion.mayChange(key)));
+                && (laterIngestions.isEmpty()
+                        || laterIngestions.stream().noneMatch(ingestion -> ingestion.mayChange(key)));
     }
 
     boolean mayBlock() {

@@ -37,7 +37,7 @@ final class Overlay {
     }
 
     void addPoint(byte[] key, byte @Nullable [] value) {
-        cache.onWrite(key, value);
+        cache.invalidateKey(key);
         Write.Point point = new Write.Point(nextIndex, key, value);
         addWrite(point, point.getByteCount()).points.put(point, point);
     }

@@ -49,7 +49,12 @@ final class PointReader {
     private final List<PendingKey> pendingKeys = new ArrayList<>();
     private int turnKeyCount;
 
-    PointReader(StateDatabase database, StoreThreads threads, BackgroundErrors errors, DeletedRanges deletedRanges, RowCache cache) {
+    PointReader(
+            StateDatabase database,
+            StoreThreads threads,
+            BackgroundErrors errors,
+            DeletedRanges deletedRanges,
+            RowCache cache) {
         this.cache = cache;
         this.deletedRanges = deletedRanges;
         this.database = database;

@@ -87,8 +87,9 @@ final class RowCache {
         }
         int valueOffset = HEADER_BYTES + key.length;
         int valueLength = recordView.getInt(VALUE_LENGTH_OFFSET);
-        byte[] value =
-                valueLength == ABSENT_LENGTH ? null : Arrays.copyOfRange(record, valueOffset, valueOffset + valueLength);
+        byte[] value = valueLength == ABSENT_LENGTH
+                ? null
+                : Arrays.copyOfRange(record, valueOffset, valueOffset + valueLength);
         if (endPosition - position > ringBytes / 4 * 3) {
             index.put(entryIndex, appendRecord(key, hash, value));
         }
@@ -114,13 +115,17 @@ final class RowCache {
         index.put(entryIndex >= 0 ? entryIndex : findOldestEntry(hash), appendRecord(key, hash, value));
     }
 
-    /** Replaces the value of {@code key} if it is cached. Keys that are only written take no space. */
-    void onWrite(byte[] key, byte @Nullable [] value) {
+    /** It reads no record, so that a write costs one cache line. A key that shares the bucket and the tag is evicted too. */
+    void invalidateKey(byte[] key) {
         long hash = hashFunction.hashBytes(key);
         stripeChangeCounts[getStripe(hash)] = ++changeCount;
-        int entryIndex = findEntry(key, hash);
-        if (entryIndex >= 0) {
-            index.put(entryIndex, fitsRecord(key, value) ? appendRecord(key, hash, value) : 0);
+        if (minValidPosition < endPosition) {
+            int firstIndex = getFirstEntryIndex(hash);
+            for (int entryIndex = firstIndex; entryIndex < firstIndex + BUCKET_SIZE; entryIndex++) {
+                if ((index.get(entryIndex) & TAG_MASK) == (hash & TAG_MASK)) {
+                    index.put(entryIndex, 0);
+                }
+            }
         }
     }
 
@@ -158,9 +163,8 @@ final class RowCache {
         int firstIndex = getFirstEntryIndex(hash);
         int oldestIndex = firstIndex;
         for (int entryIndex = firstIndex + 1; entryIndex < firstIndex + BUCKET_SIZE; entryIndex++) {
-            oldestIndex = Long.compareUnsigned(index.get(entryIndex), index.get(oldestIndex)) < 0
-                    ? entryIndex
-                    : oldestIndex;
+            oldestIndex =
+                    Long.compareUnsigned(index.get(entryIndex), index.get(oldestIndex)) < 0 ? entryIndex : oldestIndex;
         }
         return oldestIndex;
     }
@@ -195,7 +199,8 @@ final class RowCache {
             pages[pageIndex] = ByteBuffer.allocateDirect(PAGE_BYTES);
         }
         pages[pageIndex].put((int) (position % PAGE_BYTES), record, 0, byteCount);
-        endPosition = position + (byteCount + RECORD_ALIGNMENT_BYTES - 1) / RECORD_ALIGNMENT_BYTES * RECORD_ALIGNMENT_BYTES;
+        endPosition =
+                position + (byteCount + RECORD_ALIGNMENT_BYTES - 1) / RECORD_ALIGNMENT_BYTES * RECORD_ALIGNMENT_BYTES;
         minValidPosition = Math.max(minValidPosition, endPosition - ringBytes);
         return (position / RECORD_ALIGNMENT_BYTES) << TAG_BITS | (hash & TAG_MASK);
     }
