@@ -11,6 +11,16 @@ groups:
         expr: max(shardfence_restore_unfinished) == 1
         annotations:
           summary: A restore runs or was interrupted, so the cluster refuses reads, writes and backups.
+      - alert: ShardfenceRecoveryPointMissed
+        expr: max(shardfence_backup_schedule_overdue_seconds) > 0
+        for: 1m
+        annotations:
+          summary: The newest scheduled backup is older than `backup schedule --every` allows.
+      - alert: ShardfenceBackupScheduleFailing
+        expr: max(shardfence_backup_schedule_problems) > 0
+        for: 15m
+        annotations:
+          summary: The backup schedule is suspended, or its last backup, verify or prune failed. `status` says why.
       - alert: ShardfenceBackupOverdue
         expr: max(shardfence_backup_age_seconds) > 36 * 3600
         annotations:

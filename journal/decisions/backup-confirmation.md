@@ -24,7 +24,7 @@ The first version still failed the test of the delete. A replica uploaded only t
 ## When nobody can confirm
 
 Both other replicas may be down, or have restarted since the cut. Failing then would give up a night's backup for a fault that is much rarer than two restarts, at a time when the shard has little redundancy.
-So the page is uploaded, and the server logs that. A silent voter costs 10 s, once a minute; a dead one only the time that the failure detector needs.
+So at first the page was uploaded, and the server logged that. That was [too lenient](../bugs/unconfirmed-page.md): now only a shard with one live replica goes on, and any other takes a new cut.
 
 ## Cost
 

@@ -7,18 +7,19 @@ import io.shardfence.api.backup.BackupEvents;
 import io.shardfence.api.backup.BackupSet;
 import io.shardfence.api.backup.Failures;
 import io.shardfence.api.data.ShardfenceClient;
-import io.shardfence.backup.job.BackupDestination;
-import io.shardfence.backup.job.RepositoryBackup;
+import io.shardfence.backup.job.JobLauncher;
+import io.shardfence.backup.job.SubmittedJob;
 import io.shardfence.backup.repository.Repository;
 import io.shardfence.cli.hold.OwnHold;
 import io.shardfence.cli.hold.SignalGuard;
-import io.shardfence.cli.support.ClusterCommand;
+import io.shardfence.cli.job.JobWatcher;
+import io.shardfence.cli.support.ChangeCommand;
 import io.shardfence.cli.support.CommandIds;
 import io.shardfence.cli.support.Durations;
 import io.shardfence.cli.support.ExitCodes;
-import io.shardfence.protocol.Limits;
+import io.shardfence.cli.support.Text;
 import io.shardfence.protocol.wire.BackupEvent;
-import io.shardfence.protocol.wire.BackupManifest;
+import io.shardfence.protocol.wire.JobResult;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.StatusReply;
@@ -40,12 +41,9 @@ import picocli.CommandLine.Option;
 @Command(
         name = "backup",
         description = "Cut every shard at one instant under a short hold, and save the cut.",
-        subcommands = {ListBackupsCommand.class, PruneBackupsCommand.class})
-public final class BackupCommand extends ClusterCommand {
+        subcommands = {ListBackupsCommand.class, PruneBackupsCommand.class, ScheduleBackupsCommand.class})
+public final class BackupCommand extends ChangeCommand {
     private static final int MAX_CLIENT_COUNT = 4;
-    /** With the timer's and the log's delays, a write waits at most 250 ms. */
-    private static final Duration DEFAULT_MAX_PAUSE = Duration.ofMillis(200);
-
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
     /** The attempts take up to one timeout, and the last of them has three rounds. */
     private static final int TIMEOUTS_PER_HOLD = 4;
@@ -56,16 +54,8 @@ public final class BackupCommand extends ClusterCommand {
     @Option(names = "--full", description = "With --repository: upload every row, even if the repository has a backup.")
     private boolean full;
 
-    @Option(
-            names = "--new-repository",
-            description =
-                    "With --repository: go on although the repository that the cluster has used at that location is not there.")
-    private boolean newRepository;
-
-    @Option(
-            names = "--unencrypted",
-            description = "With --repository: let a cluster with credentials create a repository without a key.")
-    private boolean unencrypted;
+    @Mixin
+    private DestinationOptions destination = new DestinationOptions();
 
     @Option(
             names = "--output",
@@ -73,17 +63,7 @@ public final class BackupCommand extends ClusterCommand {
             description = "In place of --repository: download snapshots into DIR, which must hold none.")
     private @Nullable Path output;
 
-    @Option(names = "--hold", paramLabel = "NAME", description = "The name of its hold (default: backup).")
-    private String holdName = "backup";
-
-    @Option(
-            names = "--max-pause",
-            paramLabel = "DURATION",
-            converter = Durations.class,
-            description = "How long one attempt at the cut may pause writes, up to 1s (default: 200ms).")
-    private Duration maxPause = DEFAULT_MAX_PAUSE;
-
-    private String stopId = CommandIds.generateId("backup");
+    private final String stopId = CommandIds.generateId("backup");
     private long holdMs;
 
     @Override
@@ -94,39 +74,34 @@ public final class BackupCommand extends ClusterCommand {
             throw new IllegalArgumentException("--output must not be empty");
         } else if (output != null && repositoryOptions.hasKey()) {
             throw new IllegalArgumentException("--output does not encrypt; use --repository, or give no key file");
-        } else if (output != null && newRepository) {
-            throw new IllegalArgumentException("--new-repository needs --repository");
-        } else if (unencrypted && repositoryOptions.hasKey()) {
-            throw new IllegalArgumentException("--unencrypted excludes --key-file and SHARDFENCE_KEY_FILE");
-        } else if (maxPause.toMillis() > Limits.MAX_CUT_PAUSE_MS) {
-            throw new IllegalArgumentException("--max-pause must be at most " + Limits.MAX_CUT_PAUSE_MS + "ms");
+        } else if (output != null && (destination.newRepository || findId() != null)) {
+            throw new IllegalArgumentException("--new-repository and --id need --repository");
         }
-        try (SignalGuard unused = new SignalGuard()) {
-            if (output != null) {
-                try (Backup backup = Backup.prepareDirectory(output)) {
-                    downloadSnapshots(admin, backup, output);
-                }
-            } else {
-                addToRepository(admin);
-            }
+        destination.checkOptions(repositoryOptions);
+        if (output == null) {
+            addToRepository(admin);
+            return ExitCodes.OK;
+        }
+        try (SignalGuard unused = new SignalGuard();
+                Backup backup = Backup.prepareDirectory(output)) {
+            downloadSnapshots(admin, backup, output);
         }
         return ExitCodes.OK;
     }
 
     private void addToRepository(AdminClient admin) throws IOException, InterruptedException {
-        BackupDestination destination = new BackupDestination(
-                repositoryOptions.createAllowedAccess(getClusterFile()),
-                newRepository,
-                unencrypted || getClusterFile().credentialsDirectory() == null);
-        try (Repository repository = destination.openRepository(admin.getBriefStatus());
-                ShardfenceClient client = ShardfenceClient.connect(getClusterFile(), getTimeout())) {
-            BackupManifest manifest = new RepositoryBackup(admin, client, repository, getTimeout(), this::printNotice)
-                    .addBackup(full, cut -> {
-                        // A backup that loses its cut takes another, and a stop id places only one hold.
-                        stopId = CommandIds.generateId("backup");
-                        return takeCut(admin, client, cut);
-                    });
-            printReport(BackupReports.createResultTree(repository, manifest), BackupReports.formatUpload(manifest));
+        try (Repository repository = destination.openRepository(repositoryOptions, getClusterFile(), admin)) {
+            var command = io.shardfence.protocol.wire.Command.newBuilder().setId(getId("backup"));
+            command.getBeginRepositoryJobBuilder()
+                    .setBackup(destination.createSpec().setFull(full));
+            SubmittedJob job = new JobLauncher(admin, getClusterFile(), getTimeout()).submitJob(command, repository);
+            printNotice("the job goes on without this command; to end it, run: "
+                    + formatCommand("abort " + Text.quoteForShell(job.getId())));
+            JobResult result = new JobWatcher(admin, getErr()).awaitResult(job);
+            JobLauncher.requireVisibleBackup(repository, result);
+            Map<String, Object> tree = BackupReports.createResultTree(repository, result);
+            tree.put("job", job.getId());
+            printResult(tree, () -> BackupReports.formatUpload(result.getBackup()));
         }
     }
 
@@ -143,9 +118,13 @@ public final class BackupCommand extends ClusterCommand {
             if (recorded.getStatus() != OutcomeStatus.OUTCOME_STATUS_OK) {
                 printNotice("warning: the backup age metric may not count this backup: " + recorded.getReason());
             }
-            printReport(
-                    BackupReports.createTree(directory, snapshots),
-                    BackupReports.formatSummary("wrote and verified", directory, snapshots));
+            Map<String, Object> tree = BackupReports.createTree(directory, snapshots);
+            tree.put("unconfirmed_shards", cut.listUnconfirmedShards());
+            if (!cut.listUnconfirmedShards().isEmpty()) {
+                printNotice("warning: no second replica has confirmed some rows of shards "
+                        + cut.listUnconfirmedShards() + ", which had only one live replica");
+            }
+            printReport(tree, BackupReports.formatSummary("wrote and verified", directory, snapshots));
         } finally {
             clients.forEach(ShardfenceClient::close);
         }
@@ -157,7 +136,7 @@ public final class BackupCommand extends ClusterCommand {
             long startNs = System.nanoTime();
             hold.placeHold();
             StatusReply status = admin.getBriefStatus();
-            boolean oneInstant = cut.takeCut(status, maxPause, getTimeout());
+            boolean oneInstant = cut.takeCut(status, destination.maxPause, getTimeout());
             hold.releaseUnbrokenHold();
             holdMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs);
             if (!oneInstant) {
@@ -182,7 +161,7 @@ public final class BackupCommand extends ClusterCommand {
 
     private String describeMissedInstant() {
         return "in every attempt, a write followed the cut of its shard before that was confirmed; if round trips or log syncs are slow, raise --max-pause from "
-                + Durations.formatMillis(maxPause.toMillis());
+                + Durations.formatMillis(destination.maxPause.toMillis());
     }
 
     private void printReport(Map<String, Object> tree, String text) {
@@ -204,7 +183,7 @@ public final class BackupCommand extends ClusterCommand {
         printNotice("stopping with id " + stopId + "; if this process is killed, the hold ends after "
                 + Durations.formatMillis(releaseAfterMs) + ", or run: " + releaseCommand);
         StopCommand stop = StopCommand.newBuilder()
-                .setHold(holdName)
+                .setHold(destination.holdName)
                 .setReason("shardfence backup")
                 .setReleaseAfterMs(releaseAfterMs)
                 .build();

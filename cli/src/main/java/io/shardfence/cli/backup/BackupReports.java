@@ -2,14 +2,17 @@ package io.shardfence.cli.backup;
 
 import io.shardfence.api.backup.BackupSet;
 import io.shardfence.api.backup.RowCounter;
+import io.shardfence.backup.job.JobReports;
+import io.shardfence.backup.repository.Catalog;
 import io.shardfence.backup.repository.Repository;
 import io.shardfence.cli.support.Sizes;
 import io.shardfence.cli.support.Text;
 import io.shardfence.protocol.Histories;
 import io.shardfence.protocol.wire.BackupManifest;
+import io.shardfence.protocol.wire.BackupSummary;
+import io.shardfence.protocol.wire.JobResult;
 import io.shardfence.routing.SnapshotSink.Header;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
 import java.util.Map;
 
 /** What the backup commands print. */
@@ -49,30 +52,23 @@ final class BackupReports {
     }
 
     static Map<String, Object> createManifestTree(BackupManifest manifest) {
-        Map<String, Object> tree = new LinkedHashMap<>();
-        tree.put("backup", manifest.getBackupId());
-        tree.put("time_us", manifest.getTimeUs());
-        tree.put("map_version", manifest.getMapVersion());
-        if (manifest.getHistoryId() != 0) {
-            tree.put("history_id", Histories.formatId(manifest.getHistoryId()));
-        }
-        tree.put("incremental", manifest.getLayersCount() > 1);
-        tree.put("uploaded_row_count", manifest.getUploadedRowCount());
-        tree.put("added_byte_count", manifest.getAddedByteCount());
-        tree.put("total_byte_count", manifest.getTotalByteCount());
-        return tree;
+        return JobReports.createBackupTree(Catalog.summarizeBackup(manifest));
     }
 
     static Map<String, Object> createResultTree(Repository repository, BackupManifest manifest) {
-        Map<String, Object> tree = createOkTree();
-        tree.put("repository", repository.getAccess().getLocation());
-        tree.put("cluster_id", repository.getClusterId());
-        tree.putAll(createManifestTree(manifest));
-        return tree;
+        return createResultTree(
+                repository,
+                JobResult.newBuilder()
+                        .setBackup(Catalog.summarizeBackup(manifest))
+                        .build());
+    }
+
+    static Map<String, Object> createResultTree(Repository repository, JobResult result) {
+        return JobReports.createResultTree(repository.getAccess().getLocation(), repository.getClusterId(), result);
     }
 
     static Map<String, Object> createOkTree() {
-        return new LinkedHashMap<>(Map.of("outcome", Map.of("status", "ok")));
+        return JobReports.createOkTree();
     }
 
     static Map<String, Object> addCounts(Map<String, Object> tree, RowCounter counter) {
@@ -85,18 +81,22 @@ final class BackupReports {
         return Text.formatCount(counter.getRowCount(), "row") + ", " + Sizes.formatBytes(counter.getByteCount());
     }
 
-    static String formatKind(BackupManifest manifest) {
-        return manifest.getLayersCount() > 1 ? "incremental" : "full";
+    static String formatKind(BackupSummary backup) {
+        return backup.getIncremental() ? "incremental" : "full";
     }
 
     static String formatBackup(BackupManifest manifest) {
-        return "backup " + manifest.getBackupId() + " (" + formatKind(manifest) + ", taken "
-                + Text.formatTime(manifest.getTimeUs()) + ")";
+        return formatBackup(Catalog.summarizeBackup(manifest));
     }
 
-    static String formatUpload(BackupManifest manifest) {
-        return "added " + formatBackup(manifest) + ": "
-                + Text.formatCount(manifest.getUploadedRowCount(), manifest.getLayersCount() > 1 ? "change" : "row")
-                + " in " + Sizes.formatBytes(manifest.getAddedByteCount());
+    static String formatBackup(BackupSummary backup) {
+        return "backup " + backup.getBackup() + " (" + formatKind(backup) + ", taken "
+                + Text.formatTime(backup.getTimeUs()) + ")";
+    }
+
+    static String formatUpload(BackupSummary backup) {
+        return "added " + formatBackup(backup) + ": "
+                + Text.formatCount(backup.getUploadedRowCount(), backup.getIncremental() ? "change" : "row")
+                + " in " + Sizes.formatBytes(backup.getAddedByteCount());
     }
 }

@@ -33,7 +33,7 @@ final class ListBackupsCommand extends OfflineCommand {
                         table.addRow(
                                 id,
                                 Text.formatTime(manifest.getTimeUs()),
-                                BackupReports.formatKind(manifest),
+                                BackupReports.formatKind(Catalog.summarizeBackup(manifest)),
                                 Sizes.formatBytes(manifest.getAddedByteCount()),
                                 Sizes.formatBytes(manifest.getTotalByteCount()));
                     });

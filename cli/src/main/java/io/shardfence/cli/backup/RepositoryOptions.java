@@ -1,29 +1,20 @@
 package io.shardfence.cli.backup;
 
-import com.google.protobuf.ByteString;
 import io.shardfence.api.backup.Failures;
+import io.shardfence.backup.job.RepositoryAccesses;
 import io.shardfence.backup.repository.Catalog;
 import io.shardfence.backup.repository.Repository;
-import io.shardfence.config.AllowedRepositories;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.protocol.wire.BackupManifest;
 import io.shardfence.protocol.wire.RepositoryAccess;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The mixin for {@code --repository} and {@code --key-file}. */
 class RepositoryOptions {
-    private static final int MIN_KEY_BYTES = 32;
-    private static final int MAX_KEY_BYTES = 4096;
-    private static final Pattern S3_LOCATION = Pattern.compile("s3://[A-Za-z0-9._-]{3,255}(/[^/]+)*");
-
     @Option(
             names = "--repository",
             paramLabel = "R",
@@ -67,8 +58,8 @@ class RepositoryOptions {
                             : catalog.selectDefaultBackupId().orElse(null));
         }
 
-        BackupManifest readManifest(Repository repository) throws IOException {
-            return new Catalog(repository).readManifest(backupId);
+        Optional<String> findBackupId() {
+            return Optional.ofNullable(backupId);
         }
     }
 
@@ -99,46 +90,6 @@ class RepositoryOptions {
         if (location == null || location.isBlank()) {
             throw new IllegalArgumentException("--repository is required");
         }
-        RepositoryAccess.Builder access = RepositoryAccess.newBuilder().setKey(readKey());
-        if (!location.contains("://")) {
-            return access.setLocation(
-                            Path.of(location).toAbsolutePath().normalize().toString())
-                    .build();
-        }
-        access.setLocation(location.replaceFirst("/+$", ""));
-        if (!S3_LOCATION.matcher(access.getLocation()).matches()) {
-            throw new IllegalArgumentException(
-                    "--repository must be a directory or s3://bucket/prefix, but is " + location);
-        }
-        return access.setS3Endpoint(AllowedRepositories.getDefaultEndpoint())
-                .setS3Region(findVariable("AWS_REGION", "AWS_DEFAULT_REGION").orElse("us-east-1"))
-                .setS3AccessKeyId(findVariable("AWS_ACCESS_KEY_ID").orElse(""))
-                .setS3SecretAccessKey(findVariable("AWS_SECRET_ACCESS_KEY").orElse(""))
-                .setS3SessionToken(findVariable("AWS_SESSION_TOKEN").orElse(""))
-                .build();
-    }
-
-    private ByteString readKey() throws IOException {
-        if (keyFile == null) {
-            return ByteString.EMPTY;
-        }
-        if (!Files.isReadable(keyFile) || Files.isDirectory(keyFile)) {
-            throw new IllegalArgumentException("cannot read key file '" + keyFile + "'");
-        }
-        try (InputStream input = Files.newInputStream(keyFile)) {
-            byte[] key = input.readNBytes(MAX_KEY_BYTES + 1);
-            if (key.length < MIN_KEY_BYTES || key.length > MAX_KEY_BYTES) {
-                throw new IllegalArgumentException("key file " + keyFile + " must hold " + MIN_KEY_BYTES + " to "
-                        + MAX_KEY_BYTES + " bytes; create one with: head -c 32 /dev/urandom");
-            }
-            return ByteString.copyFrom(key);
-        }
-    }
-
-    private static Optional<String> findVariable(String... names) {
-        return Stream.of(names)
-                .map(name -> System.getenv().getOrDefault(name, ""))
-                .filter(value -> !value.isEmpty())
-                .findFirst();
+        return RepositoryAccesses.createAccess(location, keyFile);
     }
 }

@@ -42,7 +42,12 @@ public final class JobWatcher {
 
     /** Prints the notices of a repository job until it ends. Throws an {@link AdminException} unless it commits. */
     public JobResult awaitResult(SubmittedJob job) throws InterruptedException {
-        return SubmittedJob.requireResult(awaitEnd(job.getId(), () -> printNotices(job.pollJob())));
+        return SubmittedJob.requireResult(awaitEnd(job));
+    }
+
+    /** As {@link #awaitResult}, but it returns the job however it ends. */
+    public Job awaitEnd(SubmittedJob job) throws InterruptedException {
+        return awaitEnd(job.getId(), () -> printNotices(job.pollJob()));
     }
 
     private Job printNotices(Job job) {

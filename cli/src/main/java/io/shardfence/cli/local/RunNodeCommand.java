@@ -7,9 +7,11 @@ import io.shardfence.cli.support.ClusterOption;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.NodeEntry;
 import io.shardfence.server.NodeProcess;
+import io.shardfence.server.http.CommandRunner;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ServiceLoader;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -40,7 +42,8 @@ public abstract class RunNodeCommand extends CliCommand {
                 bootstrap,
                 onFormed,
                 logicExecutor -> new NodeProcess.Workers(
-                        new ServerWorkers(file, logicExecutor), new SourceReaders(file, logicExecutor)));
+                        new ServerWorkers(file, logicExecutor), new SourceReaders(file, logicExecutor)),
+                ServiceLoader.load(CommandRunner.class).findFirst().orElseThrow());
         throw new IllegalStateException("the node returned instead of ending the process");
     }
 

@@ -13,6 +13,7 @@ import io.shardfence.cli.support.Sizes;
 import io.shardfence.cli.support.Text;
 import io.shardfence.config.NodeEntry;
 import io.shardfence.protocol.Restores;
+import io.shardfence.protocol.wire.BackupScheduleState;
 import io.shardfence.protocol.wire.ClockOffset;
 import io.shardfence.protocol.wire.ErrorReply;
 import io.shardfence.protocol.wire.Hold;
@@ -148,6 +149,17 @@ public final class StatusCommand extends ClusterCommand {
         } else {
             text.add("Holds:    " + status.getHoldsCount() + ", " + describeSnapshotSafety(status))
                     .add(HoldText.describeHolds(status.getHoldsList(), status.getTimeUs(), this::formatCommand));
+        }
+        if (status.hasBackupSchedule()) {
+            BackupScheduleState schedule = status.getBackupSchedule();
+            text.add("")
+                    .add("Backups to "
+                            + Text.escapeUnprintable(
+                                    schedule.getSchedule().getRepository().getLocation()) + " every "
+                            + Durations.formatMillis(schedule.getSchedule().getEveryMs()) + "; newest cut: "
+                            + (schedule.getCutTimeUs() == 0 ? "none" : Text.formatTime(schedule.getCutTimeUs())));
+            schedule.getProblemsList()
+                    .forEach(problem -> text.add("warning: backup schedule: " + Text.escapeUnprintable(problem)));
         }
         if (status.getActiveJobsCount() > 0) {
             text.add("").add(JobText.createTable(status.getActiveJobsList()).toString());

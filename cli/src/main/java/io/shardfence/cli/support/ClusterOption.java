@@ -13,6 +13,11 @@ public final class ClusterOption {
     @Option(names = NAME, paramLabel = "FILE", description = "The cluster file (default: $SHARDFENCE_CLUSTER).")
     private @Nullable Path path;
 
+    public boolean isPresent() {
+        return path != null
+                || !System.getenv().getOrDefault(ENVIRONMENT_VARIABLE, "").isEmpty();
+    }
+
     public ClusterFile loadClusterFile() {
         if (path != null) {
             return PreloadedClusterFile.loadFile(path);

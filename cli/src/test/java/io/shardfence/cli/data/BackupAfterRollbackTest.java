@@ -2,31 +2,21 @@ package io.shardfence.cli.data;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.shardfence.api.backup.BackupCut;
 import io.shardfence.api.backup.Restore;
 import io.shardfence.api.backup.RestoreSource;
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.api.local.LocalCluster;
 import io.shardfence.api.local.LocalClusterOptions;
-import io.shardfence.backup.job.RepositoryBackup;
 import io.shardfence.backup.job.SnapshotRestore;
-import io.shardfence.backup.repository.Catalog;
 import io.shardfence.backup.repository.Repository;
 import io.shardfence.cli.fixture.TestCluster;
-import io.shardfence.protocol.wire.BackupManifest;
-import io.shardfence.protocol.wire.ChunkRange;
-import io.shardfence.protocol.wire.PendingBackup;
 import io.shardfence.protocol.wire.RepositoryAccess;
-import io.shardfence.protocol.wire.ShardCut;
-import io.shardfence.protocol.wire.StatusReply;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -168,78 +158,6 @@ class BackupAfterRollbackTest {
     }
 
     @Test
-    void pruneKeepsAConcurrentBackupThatWasCutBeforeARollbackOfTheServer() throws Exception {
-        List<String> nodes = List.of("server-1");
-        TestRows.writeRows(cluster, Map.of("kept", "old"));
-        runBackup();
-        saveVolumes(nodes);
-        TestRows.writeRows(cluster, Map.of("added", "saved"));
-        JsonNode lostId = runBackup().get("backup");
-        restoreVolumes(nodes);
-
-        try (Repository repository = openRepository();
-                ShardfenceClient client = TestRows.connectClient(cluster)) {
-            // The next backup finds that one only after it has chosen its base.
-            Path manifest = Path.of(getRepositoryPath(), "backups", lostId.asText());
-            Path hiddenManifest = Files.move(manifest, directory.resolve("manifest"));
-            new RepositoryBackup(cluster.getAdmin(), client, repository, Duration.ofMinutes(1), notice -> {})
-                    .addBackup(false, cut -> {
-                        assertThat(hiddenManifest.toFile().renameTo(manifest.toFile()))
-                                .isTrue();
-                        return takeCut(cut);
-                    });
-        }
-
-        assertThat(runPrune().get("earlier_history_backups")).containsExactly(lostId);
-    }
-
-    @Test
-    void discardedBackupThatWritesItsRecordAgainBeginsNoHistory() throws Exception {
-        TestRows.writeRows(cluster, Map.of("kept", "old"));
-        runBackup();
-
-        try (Repository repository = openRepository();
-                ShardfenceClient client = TestRows.connectClient(cluster)) {
-            Catalog catalog = new Catalog(repository);
-            PendingBackup.Builder discarded = PendingBackup.newBuilder()
-                    .setManifest(BackupManifest.newBuilder().setBackupId(catalog.createBackupId(0)));
-            catalog.writePending(discarded.build());
-            new RepositoryBackup(cluster.getAdmin(), client, repository, Duration.ofMinutes(1), notice -> {})
-                    .addBackup(false, cut -> {
-                        assertThatCode(() -> catalog.writePending(discarded
-                                        .addCuts(ShardCut.getDefaultInstance())
-                                        .build()))
-                                .doesNotThrowAnyException();
-                        return takeCut(cut);
-                    });
-        }
-
-        JsonNode prune = runPrune();
-        assertThat(prune.get("earlier_history_backups")).isEmpty();
-        assertThat(prune.get("kept")).hasSize(1);
-    }
-
-    @Test
-    void backupThatOutlivesItsClusterAddsNoEmptyOne() throws IOException {
-        List<String> nodes = List.of("coordinator-1", "server-1");
-        saveVolumes(nodes);
-        TestRows.writeRows(cluster, Map.of("added", "saved"));
-        String savedId = runBackup().get("backup").asText();
-
-        try (Repository repository = openRepository();
-                ShardfenceClient client = TestRows.connectClient(cluster)) {
-            RepositoryBackup backup =
-                    new RepositoryBackup(cluster.getAdmin(), client, repository, Duration.ofMinutes(1), notice -> {});
-            assertThatThrownBy(() -> backup.addBackup(false, cut -> {
-                        assertThatCode(() -> restoreVolumes(nodes)).doesNotThrowAnyException();
-                        return takeCut(cut);
-                    }))
-                    .hasMessageContaining("this cluster has no rows");
-            assertThat(new Catalog(repository).listBackupIds()).containsExactly(savedId);
-        }
-    }
-
-    @Test
     void restoreThatOutlivesItsClusterDoesNotEndTheNextOne() throws Exception {
         List<String> nodes = List.of("coordinator-1", "server-1");
         saveVolumes(nodes);
@@ -345,35 +263,17 @@ class BackupAfterRollbackTest {
         restoreVolumes(nodes);
         TestRows.writeRows(cluster, Map.of("later", "kept"));
 
-        try (Repository repository = openRepository();
-                ShardfenceClient client = TestRows.connectClient(cluster)) {
-            Catalog catalog = new Catalog(repository);
-            BackupManifest manifest = catalog.readManifest(lostId);
-            catalog.writePending(PendingBackup.newBuilder()
-                    .setManifest(manifest.toBuilder().clearLayers())
-                    .addCuts(ShardCut.newBuilder()
-                            .addChunks(ChunkRange.newBuilder().setEnd(CHUNK_COUNT)))
-                    .build());
-            PathUtils.delete(Path.of(getRepositoryPath(), "backups", lostId));
-            RepositoryBackup backup =
-                    new RepositoryBackup(cluster.getAdmin(), client, repository, Duration.ofMinutes(1), notice -> {});
-            assertThatThrownBy(() -> backup.addBackup(false, cut -> {
-                        throw new IllegalStateException("the new cut fails");
-                    }))
-                    .hasMessage("the new cut fails");
-            assertThat(catalog.listBackupIds()).containsExactly(lostId);
-        }
+        TestRepositories.unpublishBackup(Path.of(getRepositoryPath()), lostId);
 
-        assertThat(cluster.getAdmin().getStatus().hasLastBackup()).isFalse();
-        assertThat(runBackup().get("incremental").asBoolean()).isFalse();
+        JsonNode backup = runBackup();
+
+        assertThat(backup.get("incremental").asBoolean()).isFalse();
+        assertThat(cluster.getAdmin().getStatus().getLastBackup().getBackup())
+                .isEqualTo(backup.get("backup").asText());
+        assertThat(runPrune().get("earlier_history_backups"))
+                .map(JsonNode::asText)
+                .containsExactly(lostId);
         assertBackupEqualsCluster();
-    }
-
-    private StatusReply takeCut(BackupCut cut) throws InterruptedException {
-        StatusReply status = cluster.getAdmin().getBriefStatus();
-        assertThat(cut.takeCut(status, Duration.ofSeconds(1), Duration.ofMinutes(1)))
-                .isTrue();
-        return status;
     }
 
     private JsonNode runBackup() {

@@ -74,6 +74,18 @@ class HttpBackupTest {
                         .get("row_count")
                         .asInt())
                 .isEqualTo(2);
+        assertThat(runOperation(source, 200, "/v1/backups/verify", "'id':'new',REPOSITORY,'new':true")
+                        .get("row_count")
+                        .asInt())
+                .isZero();
+        runOperation(source, 200, "/v1/backups/schedule", "'id':'on',REPOSITORY,'every_ms':3600000");
+        assertThat(source.getAdmin()
+                        .getStatus()
+                        .getBackupSchedule()
+                        .getSchedule()
+                        .getEveryMs())
+                .isEqualTo(3_600_000);
+        runOperation(source, 200, "/v1/backups/schedule", "'id':'off','off':true");
         assertThat(runOperation(source, 409, "/v1/restore", "'id':'e',REPOSITORY")
                         .toString())
                 .contains("not empty");
@@ -146,28 +158,23 @@ class HttpBackupTest {
     }
 
     @Test
-    void operationWhoseNodeRestartsHasAnUnknownOutcomeOnEveryNode() throws Exception {
-        // The command waits for the shards, which have no quorum.
+    void backupWhoseNodeRestartsIsAnsweredByAnyNodeAndRunsOnce() throws Exception {
+        // The job waits for the shards, which have no quorum.
         source.killNode("server-1");
-        String fields = "'id':'backup',REPOSITORY,'timeout_ms':1";
-        source.sendPost("coordinator-1", "/v1/backups", formatBody(fields)).expectJson(503);
-        ProcessHandle node = ProcessHandle.of(source.sendGet("coordinator-1", "/v1/node")
-                        .expectJson(200)
-                        .get("pid")
-                        .asLong())
-                .orElseThrow();
+        source.sendPost("coordinator-1", "/v1/backups", formatBody("'id':'backup',REPOSITORY,'timeout_ms':1"))
+                .expectJson(503);
         TestCluster.waitUntil(
-                "the command runs", () -> node.children().findAny().isPresent());
-        List<ProcessHandle> commands = node.children().toList();
+                "the job has begun", () -> source.getAdmin().getStatus().getActiveJobsCount() == 1);
 
         source.killNode("coordinator-1");
-        commands.forEach(ProcessHandle::destroyForcibly);
         source.startNodesFromShell("true").expectExitCode(0);
 
-        assertThat(runOperation(source, 409, "/v1/backups", "'id':'backup',REPOSITORY")
-                        .at("/outcome/status")
-                        .asText())
-                .isEqualTo("retryable");
+        JsonNode backup = runOperation(source, 200, "/v1/backups", "'id':'backup',REPOSITORY");
+        assertThat(backup.get("job").asText()).isEqualTo("http-backup");
+        assertThat(runOperation(source, "coordinator-1", 200, "/v1/backups", "'id':'backup',REPOSITORY"))
+                .isEqualTo(backup);
+        assertThat(directory.resolve("repository/backups").toFile().list())
+                .containsExactly(backup.get("backup").asText());
     }
 
     @Test

@@ -3,7 +3,6 @@ package io.shardfence.cli.data;
 import static io.shardfence.cli.fixture.TestCluster.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -11,16 +10,16 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.shardfence.api.backup.BackupCut;
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.api.local.LocalClusterOptions;
-import io.shardfence.backup.job.RepositoryBackup;
-import io.shardfence.backup.repository.Catalog;
+import io.shardfence.backup.job.JobLauncher;
+import io.shardfence.backup.job.SubmittedJob;
 import io.shardfence.backup.repository.Repository;
 import io.shardfence.cli.fixture.TestCluster;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Positions;
-import io.shardfence.protocol.wire.BackupManifest;
 import io.shardfence.protocol.wire.BackupQuery;
+import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CutAction;
-import io.shardfence.protocol.wire.PendingBackup;
+import io.shardfence.protocol.wire.Hold;
 import io.shardfence.protocol.wire.RepositoryAccess;
 import io.shardfence.protocol.wire.ShardCut;
 import io.shardfence.protocol.wire.StatusReply;
@@ -36,13 +35,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
@@ -259,15 +257,18 @@ class RepositoryBackupTest {
     @Test
     void unwritableRepositoryFailsTheBackupAndKeepsTheEarlierOne() throws Exception {
         String earlierId = runOnRepository(0, "backup").get("backup").asText();
+        blockUploads();
 
-        assertThatThrownBy(() -> runBackup(id ->
-                        Files.createSymbolicLink(repository.resolve("data").resolve(id), directory.resolve("absent"))))
-                .hasMessageContaining("no replica could upload")
-                .hasMessageContaining("server-1");
+        assertThat(runOnRepository(75, "backup", "--full", "--timeout", "5s").toString())
+                .contains("no replica could upload", "server-1");
 
-        assertThat(repository.resolve("data").toFile().list()).containsExactly(earlierId);
-        assertThat(repository.resolve("pending")).isEmptyDirectory();
+        unblockUploads();
+        assertThat(runOnRepository(0, "backup", "list").findValuesAsText("backup"))
+                .containsExactly(earlierId);
         assertThat(exportRows()).isEqualTo(rows);
+        String laterId = runOnRepository(0, "backup").get("backup").asText();
+        assertThat(repository.resolve("data").toFile().list()).containsExactlyInAnyOrder(earlierId, laterId);
+        assertThat(repository.resolve("pending")).isEmptyDirectory();
     }
 
     @ParameterizedTest
@@ -275,14 +276,13 @@ class RepositoryBackupTest {
     void committedBackupThatCannotBePublishedIsFreedWithItsBase(boolean corruptRecord) throws Exception {
         runOnRepository(0, "backup");
         changeRows(IntStream.range(0, 100));
-        Path savedRecord = directory.resolve("pending");
-        String id = runBackup(cutId -> Files.copy(repository.resolve("pending").resolve(cutId), savedRecord))
-                .getBackupId();
-        // The state after a kill between the commit decision and the manifest.
-        Files.delete(repository.resolve("backups").resolve(id));
-        byte[] record = Files.readAllBytes(savedRecord);
-        Files.write(repository.resolve("pending").resolve(id), corruptRecord ? flipBit(record) : record);
-        if (!corruptRecord) {
+        String id = runOnRepository(0, "backup").get("backup").asText();
+        // The state after a failure between the commit decision and the manifest.
+        TestRepositories.unpublishBackup(repository, id);
+        Path record = repository.resolve("pending").resolve(id);
+        if (corruptRecord) {
+            Files.write(record, flipBit(Files.readAllBytes(record)));
+        } else {
             try (Stream<Path> paths = Files.walk(repository.resolve("data").resolve(id))) {
                 Files.delete(paths.filter(path -> path.getFileName().toString().startsWith("rows-"))
                         .findFirst()
@@ -299,106 +299,124 @@ class RepositoryBackupTest {
     }
 
     @Test
-    void anotherProcessResumesTheCutOnFollowersWhileAPruneRuns() throws Exception {
-        runOnRepository(0, "backup");
-        changeRows(IntStream.range(0, 100));
+    void jobUploadsItsCutFromAFollowerAfterTheCoordinatorRestartsAndALaterJobWaitsForIt() throws Exception {
         Map<String, String> rowsAtCut = new TreeMap<>(rows);
-        waitUntil(
-                "every replica is usable", () -> SOURCE.getAdmin().checkHealth().getOk());
         String leader = SOURCE.getAdmin().getShards().getShards(0).getLeader();
+        String job = beginBlockedBackup();
+        changeRows(IntStream.range(0, 100));
+        String laterJob = submitBackup();
+        waitUntil(
+                "the later job waits",
+                () -> SOURCE.getAdmin().getJob(laterJob).getWaitingFor().equals("job " + job));
+        assertThat(SOURCE.runCli("status").expectExitCode(0).out())
+                .contains(job, "backup " + repository + " (uploading)");
 
-        BackupManifest resumed = runBackup(id -> {
-            changeRows(IntStream.range(0, 100));
-            SOURCE.killNode(leader);
-            try {
-                runOnRepository(0, "backup", "prune", "--keep", "1");
-                assertThat(SOURCE.runCli("backup", "--repository", repository.toString())
-                                .expectExitCode(0)
-                                .err())
-                        .contains("resuming the unfinished backup " + id)
-                        .doesNotContain("discarding");
-            } finally {
-                SOURCE.getLocalCluster().startNode(leader);
-            }
-        });
+        SOURCE.killNode(leader);
+        try {
+            SOURCE.killNode("coordinator-1");
+            SOURCE.getLocalCluster().startNode("coordinator-1");
+            unblockUploads();
 
-        assertThat(exportRows("--backup", resumed.getBackupId())).isEqualTo(rowsAtCut);
-        assertThat(exportRows()).isEqualTo(rows);
+            assertThat(exportRows("--backup", awaitBackup(job))).isEqualTo(rowsAtCut);
+            assertThat(exportRows("--backup", awaitBackup(laterJob))).isEqualTo(rows);
+        } finally {
+            SOURCE.getLocalCluster().startNode(leader);
+        }
+        assertThat(SOURCE.runJson(3, "abort", job).at("/outcome/status").asText())
+                .isEqualTo("too_late");
     }
 
     @Test
-    void backupTakesANewCutAfterEveryReplicaHasLostTheFirst() throws Exception {
-        String earlierId = runOnRepository(0, "backup").get("backup").asText();
-        AtomicBoolean lost = new AtomicBoolean();
-        List<ShardCut> shards = SOURCE.getAdmin().getTopology().getShardsList().stream()
-                .map(shard -> ShardCut.newBuilder()
-                        .setShard(shard.getId())
-                        .addAllNodes(shard.getReplicasList())
-                        .build())
-                .toList();
+    void abortedBackupIsNeverPublishedAndAUsersHoldNeitherPausesAJobNorIsReleased() throws Exception {
+        SOURCE.runJson(0, "stop", "--id", "own-hold", "--hold", "backup");
+        String job = beginBlockedBackup();
 
-        BackupManifest manifest = runBackup(id -> {
-            if (!lost.getAndSet(true)) {
-                // A restart would lose the cut only if the store had been flushed since.
-                try (ShardfenceClient client = TestRows.connectClient(SOURCE);
-                        BackupCut cut = new BackupCut(client, id, shards)) {
-                    ShardCut shard = shards.get(0);
-                    for (int node : shard.getNodesList()) {
-                        client.sendBackupQuery(
-                                        node,
-                                        0,
-                                        cut.createQuery(shard)
-                                                .setAction(CutAction.CUT_ACTION_RELEASE)
-                                                .build(),
-                                        Duration.ofMinutes(1))
-                                .join();
-                    }
-                }
-                changeRows(IntStream.range(0, 100));
+        SOURCE.runJson(0, "abort", job);
+        unblockUploads();
+
+        String id = runOnRepository(0, "backup").get("backup").asText();
+        assertThat(runOnRepository(0, "backup", "list").findValuesAsText("backup"))
+                .containsExactly(id);
+        assertThat(repository.resolve("pending")).isEmptyDirectory();
+        assertThat(SOURCE.getAdmin().getBriefStatus().getHoldsList())
+                .map(Hold::getStopId)
+                .containsExactly("own-hold");
+        SOURCE.runJson(0, "start", "--stop-id", "own-hold");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void backupTakesANewCutOnceNoTwoReplicasHaveTheFirst(int lostCount) throws Exception {
+        String job = beginBlockedBackup();
+        String lostId = repository.resolve("pending").toFile().list()[0];
+        changeRows(IntStream.range(0, 100));
+        SOURCE.runJson(0, "job", "pause", job);
+        // A restart would lose the cut only if the store had been flushed since.
+        BackupQuery release = BackupQuery.newBuilder()
+                .setBackupId(lostId)
+                .setAction(CutAction.CUT_ACTION_RELEASE)
+                .build();
+        try (ShardfenceClient client = TestRows.connectClient(SOURCE)) {
+            for (int node : SOURCE.getAdmin()
+                    .getTopology()
+                    .getShards(0)
+                    .getReplicasList()
+                    .subList(0, lostCount)) {
+                client.sendBackupQuery(node, 0, release, Duration.ofMinutes(1)).join();
             }
-        });
+        }
+        unblockUploads();
+        SOURCE.runJson(0, "job", "resume", job);
 
+        assertThat(awaitBackup(job)).isNotEqualTo(lostId);
         assertThat(exportRows()).isEqualTo(rows);
-        assertThat(repository.resolve("data").toFile().list())
-                .containsExactlyInAnyOrder(earlierId, manifest.getBackupId());
         assertThat(repository.resolve("pending")).isEmptyDirectory();
     }
 
     @Test
     void backupHasTheRowsOfItsCutAfterEveryReplicaRestarts() throws Exception {
-        runOnRepository(0, "backup");
-        changeRows(IntStream.range(0, 200));
-        Map<String, Map<String, String>> rowsByBackup = new TreeMap<>();
+        Map<String, String> rowsAtFirstCut = new TreeMap<>(rows);
         List<String> servers = List.of("server-1", "server-2", "server-3");
+        String job = beginBlockedBackup();
+        String firstId = repository.resolve("pending").toFile().list()[0];
+        SOURCE.runJson(0, "job", "pause", job);
 
-        BackupManifest manifest = runBackup(id -> {
-            rowsByBackup.put(id, new TreeMap<>(rows));
-            if (rowsByBackup.size() == 1) {
-                servers.forEach(SOURCE::killNode);
-                for (String server : servers) {
-                    SOURCE.getLocalCluster().startNode(server);
-                }
-                waitUntil(
-                        "every replica is usable",
-                        () -> SOURCE.getAdmin().checkHealth().getOk());
-                changeRows(IntStream.range(0, 100));
-            }
-        });
+        servers.forEach(SOURCE::killNode);
+        for (String server : servers) {
+            SOURCE.getLocalCluster().startNode(server);
+        }
+        waitUntil(
+                "every replica is usable", () -> SOURCE.getAdmin().checkHealth().getOk());
+        changeRows(IntStream.range(0, 100));
+        unblockUploads();
+        SOURCE.runJson(0, "job", "resume", job);
 
-        assertThat(exportRows()).isEqualTo(rowsByBackup.get(manifest.getBackupId()));
+        Map<String, String> expected = awaitBackup(job).equals(firstId) ? rowsAtFirstCut : rows;
+        assertThat(exportRows()).isEqualTo(expected);
     }
 
     @Test
-    void backupThatCutsAfterOneWithAHigherIdIsDiscarded() {
-        String earlierId = runOnRepository(0, "backup").get("backup").asText();
-        ThrowingConsumer<Catalog> beginOtherBackup = catalog -> catalog.writePending(PendingBackup.newBuilder()
-                .setManifest(BackupManifest.newBuilder().setBackupId(catalog.createBackupId(0)))
-                .build());
+    void verifyAndPruneAreJobsAndVerifyNewReadsOnlyWhatIsUnrecorded() throws IOException {
+        runOnRepository(0, "backup");
+        JsonNode verified = runOnRepository(0, "verify");
+        assertThat(verified.get("row_count").asInt()).isEqualTo(rows.size());
+        assertThat(SOURCE.getAdmin().getJob(verified.get("job").asText()).getKind())
+                .isEqualTo("verify");
+        changeRows(IntStream.range(0, 100));
+        runOnRepository(0, "backup");
 
-        assertThatThrownBy(() -> runBackup(beginOtherBackup, id -> {})).hasMessageContaining("began backup 00000003-");
-
-        assertThat(runOnRepository(0, "backup", "list").findValuesAsText("backup"))
-                .containsExactly(earlierId);
+        assertThat(runOnRepository(0, "verify", "--new").get("row_count").asInt())
+                .isEqualTo(100);
+        JsonNode local = runOnRepository(0, "verify", "--new", "--local");
+        assertThat(local.get("row_count").asInt()).isZero();
+        assertThat(local.has("job")).isFalse();
+        JsonNode pruned = runOnRepository(0, "backup", "prune", "--keep", "1", "--id", "prune-once");
+        assertThat(pruned.get("deleted")).hasSize(1);
+        assertThat(runOnRepository(0, "backup", "prune", "--keep", "1", "--id", "prune-once"))
+                .isEqualTo(pruned);
+        waitUntil(
+                "the markers are deleted",
+                () -> repository.resolve("jobs").toFile().list().length == 0);
     }
 
     @Test
@@ -474,32 +492,58 @@ class RepositoryBackupTest {
         SOURCE.runJson(0, "start", "--stop-id", "running");
     }
 
-    /** {@code afterCut} gets the backup's id, between the cut and the first upload. */
-    private BackupManifest runBackup(ThrowingConsumer<String> afterCut) throws Exception {
-        return runBackup(catalog -> {}, afterCut);
+    /** Every upload fails while {@code data} is a regular file. */
+    private void blockUploads() throws IOException {
+        Files.move(Files.createDirectories(repository.resolve("data")), directory.resolve("data"));
+        Files.createFile(repository.resolve("data"));
     }
 
-    private BackupManifest runBackup(ThrowingConsumer<Catalog> beforeCut, ThrowingConsumer<String> afterCut)
-            throws Exception {
-        Duration timeout = Duration.ofSeconds(1);
-        try (Repository opened = Repository.open(RepositoryAccess.newBuilder()
-                        .setLocation(repository.toString())
-                        .build());
-                ShardfenceClient client = TestRows.connectClient(SOURCE)) {
-            Consumer<String> notices = notice -> {
-                if (notice.startsWith("cut backup")) {
-                    afterCut.accept(notice.split(" ", -1)[2]);
-                }
-            };
-            return new RepositoryBackup(SOURCE.getAdmin(), client, opened, timeout, notices).addBackup(false, cut -> {
-                beforeCut.accept(new Catalog(opened));
-                SOURCE.runJson(0, "stop");
-                StatusReply status = SOURCE.getAdmin().getBriefStatus();
-                assertThat(cut.takeCut(status, timeout, timeout)).isTrue();
-                SOURCE.runJson(0, "start");
-                return status;
-            });
+    private void unblockUploads() throws IOException {
+        Files.delete(repository.resolve("data"));
+        try (Stream<Path> backups = Files.list(directory.resolve("data"))) {
+            for (Path backup : backups.toList()) {
+                Files.move(
+                        backup,
+                        Files.createDirectories(repository.resolve("data")).resolve(backup.getFileName()));
+            }
         }
+    }
+
+    /** Returns the id of a job that has logged its cut, and whose uploads fail until {@link #unblockUploads}. */
+    private String beginBlockedBackup() throws IOException {
+        waitUntil(
+                "every replica is usable", () -> SOURCE.getAdmin().checkHealth().getOk());
+        Repository.openOrCreate(
+                        createAccess(), SOURCE.getAdmin().getBriefStatus().getClusterId())
+                .close();
+        blockUploads();
+        String job = submitBackup();
+        waitUntil(
+                "the cut is logged",
+                () -> SOURCE.getAdmin().getJob(job).getStage().equals("uploading"));
+        return job;
+    }
+
+    private String submitBackup() throws IOException {
+        Command.Builder command = Command.newBuilder().setId(UUID.randomUUID().toString());
+        command.getBeginRepositoryJobBuilder().getBackupBuilder().setMaxPauseMs(1_000);
+        try (Repository opened = Repository.open(createAccess())) {
+            return new JobLauncher(SOURCE.getAdmin(), SOURCE.getLocalCluster().getClusterFile(), Duration.ofMinutes(5))
+                    .submitJob(command, opened)
+                    .getId();
+        }
+    }
+
+    private RepositoryAccess createAccess() {
+        return RepositoryAccess.newBuilder().setLocation(repository.toString()).build();
+    }
+
+    private static String awaitBackup(String job) {
+        waitUntil(
+                "job " + job + " has ended", () -> SOURCE.getAdmin().getJob(job).hasEndTimeUs());
+        return SubmittedJob.requireResult(SOURCE.getAdmin().getJob(job))
+                .getBackup()
+                .getBackup();
     }
 
     private JsonNode runOnRepository(int expectedExitCode, String... arguments) {

@@ -52,6 +52,9 @@ class OpenApiTest {
             sendPost(400, path, "{'id':'i','repository':'relative'}");
         }
         sendPost(400, "/v1/backups/prune", "{'id':'i','repository':'relative','keep':1}");
+        sendPost(400, "/v1/backups/schedule", "{'id':'i','repository':'relative','every_ms':1000}");
+        sendPost(200, "/v1/backup-schedule", "{'id':'schedule','every_ms':0}");
+        sendPost(400, "/v1/repository-jobs", "{'id':'i'}");
         sendPost(400, "/v1/export", "{'id':'i','file':'rows','key':'k'}");
         sendPost(400, "/v1/import", "{'id':'i','file':'rows','overwrite':true}");
         sendPost(409, "/v1/nodes/{node}/maintenance", "{'id':'maintenance','duration_ms':0}");

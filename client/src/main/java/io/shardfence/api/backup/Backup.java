@@ -1,6 +1,5 @@
 package io.shardfence.api.backup;
 
-import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.config.DurableFiles;
 import io.shardfence.protocol.wire.StatusReply;
@@ -12,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Downloads every shard's cut into one directory. */
 public final class Backup implements Closeable {
@@ -70,15 +70,16 @@ public final class Backup implements Closeable {
                 SnapshotSink.Header header = BackupCut.createHeader(shard, status, stopId);
                 // An interrupt can fail the download after its rename.
                 writtenFiles.add(path);
+                AtomicInteger node = new AtomicInteger();
                 SnapshotDownload.downloadIntoExistingDirectory(
-                        (sink, attempt) -> client.streamCut(
-                                shard.getNodes((attempt - 1) % shard.getNodesCount()),
-                                cut.createQuery(shard).build(),
-                                header,
-                                sink),
+                        (sink, attempt) -> {
+                            node.set(shard.getNodes((attempt - 1) % shard.getNodesCount()));
+                            client.streamCut(node.get(), cut.createQuery(shard).build(), header, sink);
+                        },
                         shard.getNodesCount(),
                         path,
                         () -> {});
+                cut.checkConfirmation(shard, node.get());
                 cut.releaseShard(shard.getShard());
                 return path;
             });

@@ -4,10 +4,10 @@ import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.Histories;
 import io.shardfence.protocol.wire.BackupQuery;
+import io.shardfence.protocol.wire.BackupReply;
 import io.shardfence.protocol.wire.CutAction;
 import io.shardfence.protocol.wire.Hold;
 import io.shardfence.protocol.wire.ShardCut;
-import io.shardfence.protocol.wire.ShardEntryId;
 import io.shardfence.protocol.wire.StatusReply;
 import io.shardfence.protocol.wire.TakeCut;
 import io.shardfence.routing.ClusterCut;
@@ -36,9 +36,9 @@ public final class BackupCut implements AutoCloseable {
     private final ShardfenceClient client;
     private final String backupId;
     private final Set<Integer> releasedShards = ConcurrentHashMap.newKeySet();
+    private final Set<Integer> unconfirmedShards = ConcurrentHashMap.newKeySet();
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
     private volatile List<ShardCut> shards;
-    private List<ShardEntryId> baseCuts = List.of();
 
     /** {@code shards} is empty for a new backup, and otherwise what an earlier process has cut. */
     public BackupCut(ShardfenceClient client, String backupId, List<ShardCut> shards) {
@@ -52,11 +52,6 @@ public final class BackupCut implements AutoCloseable {
                 TimeUnit.SECONDS);
     }
 
-    /** Makes {@link #takeCut} ask each shard whether its history contains its element of {@code cuts}. */
-    public void setBaseCuts(List<ShardEntryId> cuts) {
-        baseCuts = cuts;
-    }
-
     /**
      * Cuts every shard, and repeats that for up to {@code retryDuration} until the cuts are one instant. Returns whether
      * they are. The caller holds an acknowledged stop, under which it has read {@code status}.
@@ -68,26 +63,30 @@ public final class BackupCut implements AutoCloseable {
             ClusterCut cut = runAttempt(request.setAttempt(attempt).build(), status.getShardCount());
             Failures.requireOk(cut.outcome());
             if (cut.oneInstant() || System.nanoTime() - startNs >= retryDuration.toNanos()) {
-                ChunkSpace space = new ChunkSpace(cut.shards().stream()
-                        .mapToInt(ShardCut::getChunkCount)
-                        .reduce(status.getChunkCount(), Math::max));
-                shards = cut.refineShards(space);
-                List<String> problems = BackupChecks.findGapsAndOverlaps(space, shards);
-                if (!problems.isEmpty()) {
-                    throw Failures.createRejected(
-                            "chunks moved during the cut, or the coordinators have lost entries or were"
-                                    + " bootstrapped from a cluster file that lacks a shard: " + problems.get(0));
-                }
+                shards = refineCuts(cut.shards(), status.getChunkCount());
                 return cut.oneInstant();
             }
             Thread.sleep(DELAY_PER_PAUSE * maxPause.toMillis());
         }
     }
 
+    /** Returns {@code cuts} at one chunk count, of at least {@code minChunkCount}. Throws {@code rejected} unless they claim each chunk once. */
+    public static List<ShardCut> refineCuts(List<ShardCut> cuts, int minChunkCount) {
+        ChunkSpace space =
+                new ChunkSpace(cuts.stream().mapToInt(ShardCut::getChunkCount).reduce(minChunkCount, Math::max));
+        List<ShardCut> refined = ClusterCut.refineShards(cuts, space);
+        List<String> problems = BackupChecks.findGapsAndOverlaps(space, refined);
+        if (!problems.isEmpty()) {
+            throw Failures.createRejected("chunks moved during the cut, or the coordinators have lost entries or were"
+                    + " bootstrapped from a cluster file that lacks a shard: " + problems.get(0));
+        }
+        return refined;
+    }
+
     /** However the attempt ends, {@link #close} then knows the replicas to release. */
     private ClusterCut runAttempt(TakeCut request, int shardCount) throws InterruptedException {
         CompletableFuture<Void> cancellation = new CompletableFuture<>();
-        CompletableFuture<ClusterCut> result = client.takeCut(request, baseCuts, shardCount, cancellation);
+        CompletableFuture<ClusterCut> result = client.takeCut(request, List.of(), shardCount, cancellation);
         try {
             return Failures.awaitResult(result, "cut the shards");
         } finally {
@@ -129,19 +128,22 @@ public final class BackupCut implements AutoCloseable {
         return BackupQuery.newBuilder().setBackupId(backupId).setCutIndex(shard.getIndex());
     }
 
-    /** Returns whether each of {@code cuts} is still pinned on some replica. */
-    public boolean isPinned(List<ShardCut> cuts) {
-        Set<Integer> pinnedShards = ConcurrentHashMap.newKeySet();
-        cuts.stream()
-                .flatMap(cut -> sendToReplicas(cut, CutAction.CUT_ACTION_RETAIN, QUERY_TIMEOUT).stream()
-                        .map(reply -> reply.thenAccept(result -> {
-                            if (result.reply().getBackup().getCut().getIndex() == cut.getIndex()) {
-                                pinnedShards.add(cut.getShard());
-                            }
-                        })))
-                .toList()
-                .forEach(CompletableFuture::join);
-        return pinnedShards.size() == cuts.size();
+    /** Asks {@code node}, from which the shard was downloaded, whether a second replica has confirmed every page. Silence counts as no. */
+    void checkConfirmation(ShardCut cut, int node) {
+        BackupQuery query =
+                createQuery(cut).setAction(CutAction.CUT_ACTION_RETAIN).build();
+        BackupReply reply = client.sendBackupQuery(node, cut.getShard(), query, QUERY_TIMEOUT)
+                .join()
+                .reply()
+                .getBackup();
+        if (reply.getUnconfirmed() || reply.getCut().getIndex() != cut.getIndex()) {
+            unconfirmedShards.add(cut.getShard());
+        }
+    }
+
+    /** Returns the downloaded shards of which some rows may not have been confirmed by a second replica, ascending. */
+    public List<Integer> listUnconfirmedShards() {
+        return unconfirmedShards.stream().sorted().toList();
     }
 
     /** Lets the replicas of one shard reclaim their space, without waiting for them. */

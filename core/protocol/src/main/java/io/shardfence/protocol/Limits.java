@@ -29,6 +29,9 @@ public final class Limits {
     /** How long a backup's cut may ask a shard to pause its writes. */
     public static final int MAX_CUT_PAUSE_MS = 1_000;
 
+    public static final long MIN_BACKUP_INTERVAL_MS = 1_000;
+    public static final long MAX_BACKUP_INTERVAL_MS = 366 * 86_400_000L;
+
     /** A smaller copy is faster in the log than as table files. */
     public static final int MIN_TABLE_COPY_BYTES = 1 << 20;
 

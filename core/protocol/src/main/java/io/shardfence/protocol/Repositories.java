@@ -1,11 +1,18 @@
 package io.shardfence.protocol;
 
+import io.shardfence.protocol.wire.BackupEvent;
+import io.shardfence.protocol.wire.KnownRepository;
 import io.shardfence.protocol.wire.RepositoryAccess;
 import io.shardfence.protocol.wire.RepositoryLocation;
 import io.shardfence.protocol.wire.RepositorySecrets;
 
 /** Separates the secrets of a {@link RepositoryAccess} from the part that may be logged. */
 public final class Repositories {
+    public static final String ENDPOINT_SEPARATOR = "?endpoint=";
+
+    /** The limit of a text in a command. */
+    private static final int MAX_KNOWN_LOCATION_LENGTH = 1_024;
+
     private Repositories() {}
 
     public static RepositoryLocation getLocation(RepositoryAccess access) {
@@ -37,5 +44,29 @@ public final class Repositories {
                 .setS3SecretAccessKey(secrets.getS3SecretAccessKey())
                 .setS3SessionToken(secrets.getS3SessionToken())
                 .build();
+    }
+
+    /** Returns what the cluster records of a repository that it uses. */
+    public static KnownRepository describeRepository(RepositoryLocation repository) {
+        String location = formatLocation(repository.getLocation(), repository.getS3Endpoint());
+        return KnownRepository.newBuilder()
+                .setLocation(location.substring(Math.max(0, location.length() - MAX_KNOWN_LOCATION_LENGTH)))
+                .setRepositoryId(repository.getRepositoryId())
+                .build();
+    }
+
+    /** Returns the id of the command that records {@code event}. COMMIT and ABANDON share one, so only the first of them is OK. */
+    public static String getEventId(String backupId, BackupEvent event) {
+        return backupId
+                + switch (event) {
+                    case BACKUP_EVENT_BEGIN -> "-begin";
+                    case BACKUP_EVENT_FINISH -> "-finish";
+                    default -> "-decision";
+                };
+    }
+
+    /** Returns {@code location} as in {@code allowed_repositories}. {@code endpoint} is empty for AWS, and for a directory. */
+    public static String formatLocation(String location, String endpoint) {
+        return endpoint.isEmpty() ? location : location + ENDPOINT_SEPARATOR + endpoint.replaceFirst("/+$", "");
     }
 }

@@ -1,9 +1,11 @@
 package io.shardfence.routing;
 
+import com.google.protobuf.ByteString;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.ShardCut;
 import io.shardfence.protocol.wire.ShardEntryId;
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
@@ -21,6 +23,13 @@ public record ClusterCut(Outcome outcome, List<ShardCut> shards, boolean oneInst
                 .toList();
     }
 
+    /** Returns {@code entries} as in {@code PreparedBackup.predecessor_cuts}. */
+    public static ByteString packEntryIds(List<ShardEntryId> entries) {
+        ByteBuffer packed = ByteBuffer.allocate(entries.size() * 2 * Long.BYTES);
+        entries.forEach(entry -> packed.putLong(entry.getLeadershipId()).putLong(entry.getIndex()));
+        return ByteString.copyFrom(packed.array());
+    }
+
     /**
      * Returns whether {@code cuts}, which were requested with {@code baseCuts}, continue that backup's history. One shard that does
      * not suffices for a full backup of all, because its chunks may since have moved to any other.
@@ -32,7 +41,7 @@ public record ClusterCut(Outcome outcome, List<ShardCut> shards, boolean oneInst
     }
 
     /** Returns the cuts with their chunks in {@code space}. Shards apply a split at different times. */
-    public List<ShardCut> refineShards(ChunkSpace space) {
+    public static List<ShardCut> refineShards(List<ShardCut> shards, ChunkSpace space) {
         return shards.stream()
                 .map(cut -> cut.toBuilder()
                         .setChunkCount(space.chunkCount())

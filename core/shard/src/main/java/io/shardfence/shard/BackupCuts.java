@@ -109,10 +109,12 @@ final class BackupCuts {
                     switch (query.getAction()) {
                         case CUT_ACTION_RETAIN, CUT_ACTION_PREPARE -> {
                             PinnedCut pinned = retainBackup(query.getBackupId()).pinned;
-                            yield describeCut(ShardCut.newBuilder()
+                            ShardQueryReply.Builder reply = describeCut(ShardCut.newBuilder()
                                     .setIndex(
                                             pinned == null ? 0 : pinned.getCut().getIndex())
                                     .build());
+                            reply.getBackupBuilder().setUnconfirmed(pinned != null && pinned.hasUnconfirmedPage());
+                            yield reply;
                         }
                         case CUT_ACTION_CONFIRM -> confirmCut(query);
                         case CUT_ACTION_OPEN_SNAPSHOT ->

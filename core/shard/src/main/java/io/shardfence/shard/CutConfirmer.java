@@ -16,17 +16,15 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Has another voter read the same page of a backup's cut, because no checksum shows a row that is missing or outdated here.
  * See journal/decisions/backup-confirmation.md. */
 final class CutConfirmer {
-    private static final Logger LOG = LoggerFactory.getLogger(CutConfirmer.class);
     private static final long RESEND_INTERVAL_MS = 200;
     private static final long ANSWER_TIMEOUT_MS = 10_000;
-    /** A voter that was silent, or lacked the cut, is not asked for this long. */
+    /** For this long, a voter that was silent or lacked the cut is asked only if no other has answered. */
     private static final long EXCLUSION_MS = 60_000;
 
     private final ServerContext server;
@@ -39,7 +37,16 @@ final class CutConfirmer {
     private final Map<Integer, Boolean> sharesOriginByNode = new TreeMap<>();
 
     private final Map<Integer, Long> exclusionEndMsByNode = new TreeMap<>();
-    private boolean hasLoggedUnconfirmedPage;
+
+    enum Verdict {
+        CONFIRMED,
+        /** No other voter is alive, as far as this replica can tell. */
+        SOLE_REPLICA,
+        /** Another voter is alive, but was silent or lacks the cut. */
+        UNCONFIRMED,
+        /** A voter has other rows, and no independent one has these. */
+        MISMATCH
+    }
 
     CutConfirmer(
             ServerContext server,
@@ -60,6 +67,11 @@ final class CutConfirmer {
         confirmationsById.put(confirmation.id, confirmation);
         confirmation.askNextVoter();
         return confirmation;
+    }
+
+    /** Returns whether the shard is meant to have other replicas, so that the lack of a confirmation is worth reporting. */
+    boolean hasOtherVoters() {
+        return replica.getVoters().size() > 1;
     }
 
     void onAnswer(int node, ScrubMessage answer) {
@@ -84,7 +96,7 @@ final class CutConfirmer {
         private final Map<Integer, ScrubDigest> digestsByNode = new TreeMap<>();
 
         private Scheduler.Cancellable timer = () -> {};
-        private Consumer<Boolean> onVerdict = accepted -> {};
+        private Consumer<Verdict> onVerdict = verdict -> {};
         private @Nullable ScrubDigest ownDigest;
         /** 0 while no answer is awaited. */
         private int askedNode;
@@ -95,8 +107,8 @@ final class CutConfirmer {
             this.request = request;
         }
 
-        /** {@code listener} gets false if a voter has other rows, and no independent one has these. It may run within the call. */
-        void awaitVerdict(ScrubDigest digest, Consumer<Boolean> listener) {
+        /** {@code listener} may run within the call. */
+        void awaitVerdict(ScrubDigest digest, Consumer<Verdict> listener) {
             ownDigest = digest;
             onVerdict = listener;
             decideIfAnswered();
@@ -104,12 +116,9 @@ final class CutConfirmer {
 
         private boolean askNextVoter() {
             long nowMs = server.getNowMs();
-            askedNode = replica.getVoters().stream()
-                    .filter(node -> node != server.env().nodeId()
-                            && !askedNodes.contains(node)
-                            && replica.isAlive(node)
-                            && nowMs >= exclusionEndMsByNode.getOrDefault(node, Long.MIN_VALUE))
-                    .min(Comparator.comparing(this::sharesOrigin))
+            askedNode = listLiveVoters()
+                    .filter(node -> !askedNodes.contains(node) && (digestsByNode.isEmpty() || !isExcluded(node)))
+                    .min(Comparator.comparing(this::isExcluded).thenComparing(this::sharesOrigin))
                     .orElse(0);
             if (askedNode != 0) {
                 askedNodes.add(askedNode);
@@ -158,10 +167,12 @@ final class CutConfirmer {
             boolean hasMismatch = !digestsByNode.values().stream().allMatch(digest::equals);
             if (hasMismatch) {
                 reportMismatch(digest);
-            } else if (digestsByNode.isEmpty()) {
-                logUnconfirmedPage();
             }
-            onVerdict.accept(isConfirmed || !hasMismatch);
+            if (digestsByNode.isEmpty()) {
+                onVerdict.accept(listLiveVoters().findAny().isPresent() ? Verdict.UNCONFIRMED : Verdict.SOLE_REPLICA);
+            } else {
+                onVerdict.accept(isConfirmed || !hasMismatch ? Verdict.CONFIRMED : Verdict.MISMATCH);
+            }
         }
 
         private void reportMismatch(ScrubDigest digest) {
@@ -170,14 +181,13 @@ final class CutConfirmer {
                     digest.hasNext() ? digest.getNext().getPosition() : -1));
         }
 
-        private void logUnconfirmedPage() {
-            if (!hasLoggedUnconfirmedPage && replica.getVoters().size() > 1) {
-                hasLoggedUnconfirmedPage = true;
-                LOG.warn(
-                        "shard={} backs up rows of {} that no second replica has confirmed, because none answers with its cut",
-                        shard,
-                        request.getBackupId());
-            }
+        private Stream<Integer> listLiveVoters() {
+            return replica.getVoters().stream()
+                    .filter(node -> node != server.env().nodeId() && replica.isAlive(node));
+        }
+
+        private boolean isExcluded(int node) {
+            return server.getNowMs() < exclusionEndMsByNode.getOrDefault(node, Long.MIN_VALUE);
         }
 
         private boolean sharesOrigin(int node) {

@@ -18,6 +18,7 @@ import io.shardfence.shard.state.ShardState;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,10 @@ final class PinnedCut {
     private Scheduler.@Nullable Cancellable upload;
     private WorkProgress progress = WorkProgress.getDefaultInstance();
     private long snapshotId;
+    /** Whether the coordinator saw no other live replica at its last poll. This replica alone cannot tell that from a partition. */
+    private boolean isSoleReplica;
+
+    private boolean hasUnconfirmedPage;
     private boolean closed;
 
     /** Must run while {@code entry}, at {@code index}, is applied. */
@@ -75,6 +80,10 @@ final class PinnedCut {
         return cut;
     }
 
+    boolean hasUnconfirmedPage() {
+        return hasUnconfirmedPage;
+    }
+
     /** Returns the id of a snapshot of the cut. A repeated request gets the same one while that is open. */
     long openSnapshot() {
         if (snapshots.renewSnapshot(snapshotId) == null) {
@@ -86,6 +95,7 @@ final class PinnedCut {
     /** Starts the upload unless it has started. A failure is reported once, and the next call tries again. */
     WorkProgress pollUpload(BackupWorkers workers, UploadCut request) {
         WorkProgress reported = progress;
+        isSoleReplica = request.getIsSoleReplica();
         if (!reported.getFailure().isEmpty()) {
             upload = null;
             progress = WorkProgress.getDefaultInstance();
@@ -127,28 +137,41 @@ final class PinnedCut {
         readConfirmedPage(
                 createPageRequest(from, 1).build(),
                 page -> onPage.accept(new RowPage(page.rows().get(), page.next())),
-                () -> onPage.accept(null));
+                () -> true,
+                verdict -> onPage.accept(null));
     }
 
     /** No page is passed on before its confirmation, so another replica may continue from any progress of an upload. */
-    private void readConfirmedPage(CutPageRequest request, Consumer<CutPage> onPage, Runnable onMismatch) {
+    private void readConfirmedPage(
+            CutPageRequest request,
+            Consumer<CutPage> onPage,
+            BooleanSupplier maySkipConfirmation,
+            Consumer<CutConfirmer.Verdict> onRefusal) {
         CutConfirmer.Confirmation confirmation = confirmer.beginConfirmation(request);
         rows.readPage(
                 request,
-                (page, digest) -> confirmation.awaitVerdict(digest, accepted -> {
-                    if (accepted) {
+                (page, digest) -> confirmation.awaitVerdict(digest, verdict -> {
+                    if (verdict == CutConfirmer.Verdict.CONFIRMED
+                            || (verdict == CutConfirmer.Verdict.SOLE_REPLICA && !confirmer.hasOtherVoters())) {
                         onPage.accept(page);
+                    } else if (verdict == CutConfirmer.Verdict.SOLE_REPLICA && maySkipConfirmation.getAsBoolean()) {
+                        hasUnconfirmedPage = true;
+                        onPage.accept(new CutPage(page.rows(), page.scannedByteCount(), page.next(), true));
                     } else {
-                        onMismatch.run();
+                        onRefusal.accept(verdict);
                     }
                 }));
     }
 
-    private void failUpload() {
+    private void failUpload(CutConfirmer.Verdict verdict) {
         if (upload != null) {
             upload.cancel();
             progress = WorkProgress.newBuilder()
-                    .setFailure("its rows differ from those of another replica; see `shardfence scrub status`")
+                    .setFailure(
+                            verdict == CutConfirmer.Verdict.MISMATCH
+                                    ? "its rows differ from those of another replica; see `shardfence scrub status`"
+                                    : "no second replica has confirmed its rows")
+                    .setLacksConfirmer(verdict != CutConfirmer.Verdict.MISMATCH)
                     .build();
         }
     }
@@ -172,7 +195,7 @@ final class PinnedCut {
         if (minVersion > 0) {
             request.setMinVersion(minVersion).setMaxChunkCount(rows.getPageChunkCount());
         }
-        readConfirmedPage(request.build(), onPage, this::failUpload);
+        readConfirmedPage(request.build(), onPage, () -> isSoleReplica, this::failUpload);
     }
 
     private CutPageRequest.Builder createPageRequest(RowCursor from, int pageCount) {

@@ -6,6 +6,7 @@ import io.shardfence.protocol.RowChecksums;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.AppliedEntry;
 import io.shardfence.protocol.wire.CheckEntries;
+import io.shardfence.protocol.wire.CutAction;
 import io.shardfence.protocol.wire.Dispute;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.ReadSnapshot;
@@ -61,6 +62,14 @@ final class QueryHandler {
         return ShardQueryReply.newBuilder().setCode(code);
     }
 
+    /** Returns the answer of a server that does not serve the shard. */
+    static ShardQueryReply.Builder createAbsentReplicaReply(ShardQuery query) {
+        boolean needsSnapshot = query.hasReadSnapshot()
+                || query.getBackup().hasUpload()
+                || query.getBackup().getAction() == CutAction.CUT_ACTION_OPEN_SNAPSHOT;
+        return createReply(needsSnapshot ? ResultCode.RESULT_CODE_SNAPSHOT_EXPIRED : ResultCode.RESULT_CODE_NOT_LEADER);
+    }
+
     static void sendReply(ServerContext server, int peer, ShardQuery query, ShardQueryReply.Builder reply) {
         server.send(
                 peer,
@@ -91,14 +100,18 @@ final class QueryHandler {
                 snapshots.close(query.getCloseSnapshot().getSnapshotId());
                 respond.accept(createReply(ResultCode.RESULT_CODE_OK));
             }
-            case BACKUP -> {
-                if (BackupCuts.needsCurrentState(query.getBackup())) {
-                    readRows(peer, query, () -> cuts.handleQuery(query.getBackup(), respond));
-                } else {
-                    cuts.handleQuery(query.getBackup(), respond);
-                }
-            }
+            case BACKUP -> handleBackupQuery(query, respond);
             case FIND_CURSOR, SERVE_FILES, QUERY_NOT_SET -> respond.accept(createReply(ResultCode.RESULT_CODE_INVALID));
+        }
+    }
+
+    /** It reads no rows, so it does not wait for the read scheduler, which would lengthen the pause of a cut. */
+    void handleBackupQuery(ShardQuery query, Consumer<ShardQueryReply.Builder> respond) {
+        Runnable read = () -> cuts.handleQuery(query.getBackup(), respond);
+        if (BackupCuts.needsCurrentState(query.getBackup())) {
+            confirmRead(server.env().scheduler()::defer, respond, () -> readUnlessRefused(query, respond, read));
+        } else {
+            read.run();
         }
     }
 
@@ -117,38 +130,43 @@ final class QueryHandler {
     }
 
     private void readRows(int peer, ShardQuery query, Runnable read) {
-        readLinearizably(peer, query, () -> {
-            ResultCode refusal =
-                    query.hasScanKeys() ? null : Disputes.findRefusal(state.getScrub(), Dispute.getDefaultInstance());
-            if (!state.isCurrentRestoreToken(query.getRestoreToken())) {
-                sendReply(server, peer, query, createReply(ResultCode.RESULT_CODE_RESTORE_FENCE));
-            } else if (refusal != null) {
-                sendReply(server, peer, query, createReply(refusal));
-            } else {
-                read.run();
-            }
-        });
+        readLinearizably(
+                peer, query, () -> readUnlessRefused(query, reply -> sendReply(server, peer, query, reply), read));
+    }
+
+    private void readUnlessRefused(ShardQuery query, Consumer<ShardQueryReply.Builder> respond, Runnable read) {
+        ResultCode refusal =
+                query.hasScanKeys() ? null : Disputes.findRefusal(state.getScrub(), Dispute.getDefaultInstance());
+        if (!state.isCurrentRestoreToken(query.getRestoreToken())) {
+            respond.accept(createReply(ResultCode.RESULT_CODE_RESTORE_FENCE));
+        } else if (refusal != null) {
+            respond.accept(createReply(refusal));
+        } else {
+            read.run();
+        }
     }
 
     private void readLinearizably(int peer, ShardQuery query, Runnable read) {
+        confirmRead(task -> scheduleRead(peer, query, task), reply -> sendReply(server, peer, query, reply), read);
+    }
+
+    private void confirmRead(
+            Consumer<Runnable> readScheduler, Consumer<ShardQueryReply.Builder> respond, Runnable read) {
         if (unconfirmedCount == MAX_UNCONFIRMED_COUNT) {
-            sendReply(server, peer, query, createReply(ResultCode.RESULT_CODE_OVERLOADED));
+            respond.accept(createReply(ResultCode.RESULT_CODE_OVERLOADED));
             return;
         }
         unconfirmedCount++;
         replica.confirmRead(confirmed -> {
             unconfirmedCount--;
-            scheduleRead(peer, query, () -> {
+            readScheduler.accept(() -> {
                 if (!confirmed || closed || !replica.isLeader()) {
-                    sendReply(
-                            server,
-                            peer,
-                            query,
+                    respond.accept(
                             createReply(ResultCode.RESULT_CODE_NOT_LEADER).setLeaderNode(replica.getLeader()));
                 } else if (state.isInitialized()) {
                     read.run();
                 } else {
-                    sendReply(server, peer, query, createReply(ResultCode.RESULT_CODE_UNAVAILABLE));
+                    respond.accept(createReply(ResultCode.RESULT_CODE_UNAVAILABLE));
                 }
             });
         });

@@ -23,7 +23,6 @@ import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.CoordinatorHeartbeat;
 import io.shardfence.protocol.wire.CopyReply;
 import io.shardfence.protocol.wire.CopyRequest;
-import io.shardfence.protocol.wire.CutAction;
 import io.shardfence.protocol.wire.DataRequest;
 import io.shardfence.protocol.wire.Directive;
 import io.shardfence.protocol.wire.DiskReport;
@@ -126,7 +125,7 @@ public final class ServerNode implements Endpoint {
         leaderWatches = new LeaderWatches(server.replies());
         transferControl = new TransferControl(server);
         shards = new HostedShards(server);
-        jobWorker = new JobWorker(server);
+        jobWorker = new JobWorker(server, this::findServingShard);
         recoveryResponder = new RecoveryResponder(server, shards, history, verification, raftHost.getShutdownTokens());
         stateStore.setCorruptionListener(range -> shards.onCorruption(range, raftHost));
         replicaSizes = new ReplicaSizes(server);
@@ -436,19 +435,12 @@ public final class ServerNode implements Endpoint {
         }
         ShardReplica shard =
                 query.hasSalvageRows() ? shards.find(query.getShard()) : findServingShard(query.getShard());
-        if (query.getBackup().hasProbe()) {
-            QueryHandler.sendReply(server, peer, query, server.backupWork().pollLoad(query.getBackup()));
-        } else if (shard != null) {
+        if (shard != null) {
             shard.onQuery(peer, query);
         } else if (query.hasSalvageRows()) {
             retainedShards.salvageRows(peer, query);
         } else {
-            ResultCode code = query.hasReadSnapshot()
-                            || query.getBackup().hasUpload()
-                            || query.getBackup().getAction() == CutAction.CUT_ACTION_OPEN_SNAPSHOT
-                    ? ResultCode.RESULT_CODE_SNAPSHOT_EXPIRED
-                    : ResultCode.RESULT_CODE_NOT_LEADER;
-            QueryHandler.sendReply(server, peer, query, QueryHandler.createReply(code));
+            QueryHandler.sendReply(server, peer, query, QueryHandler.createAbsentReplicaReply(query));
         }
     }
 

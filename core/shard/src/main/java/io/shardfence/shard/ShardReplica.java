@@ -22,6 +22,7 @@ import io.shardfence.protocol.wire.ScrubMessage;
 import io.shardfence.protocol.wire.ShardEntry;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.ShardQuery;
+import io.shardfence.protocol.wire.ShardQueryReply;
 import io.shardfence.protocol.wire.StagingReport;
 import io.shardfence.protocol.wire.TableReply;
 import io.shardfence.protocol.wire.TableRequest;
@@ -38,6 +39,7 @@ import io.shardfence.shard.state.ShardState;
 import io.shardfence.shard.state.WriteActions;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -286,6 +288,10 @@ final class ShardReplica implements StateMachine {
     void onOperation(PendingOperation pending) {
         reporter.countOperation(pending.operation());
         operations.handleOperation(pending);
+    }
+
+    void onBackupQuery(ShardQuery query, Consumer<ShardQueryReply.Builder> respond) {
+        queries.handleBackupQuery(query, respond);
     }
 
     void onQuery(int peer, ShardQuery query) {

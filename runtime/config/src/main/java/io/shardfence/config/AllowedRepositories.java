@@ -1,5 +1,6 @@
 package io.shardfence.config;
 
+import io.shardfence.protocol.Repositories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -16,7 +17,6 @@ import java.util.Optional;
  */
 public record AllowedRepositories(List<String> entries) {
     private static final String S3_SCHEME = "s3://";
-    private static final String ENDPOINT_SEPARATOR = "?endpoint=";
 
     public AllowedRepositories {
         entries = List.copyOf(entries);
@@ -36,11 +36,6 @@ public record AllowedRepositories(List<String> entries) {
         return endpoint.isEmpty() ? System.getenv().getOrDefault("AWS_ENDPOINT_URL", "") : endpoint;
     }
 
-    /** Returns {@code location} in the syntax of an entry. {@code endpoint} is empty for AWS, and for a directory. */
-    public static String formatLocation(String location, String endpoint) {
-        return endpoint.isEmpty() ? location : location + ENDPOINT_SEPARATOR + removeTrailingSlashes(endpoint);
-    }
-
     /**
      * Returns why {@code location} is not allowed. It resolves symbolic links, so it can block on a hung mount.
      *
@@ -56,7 +51,7 @@ public record AllowedRepositories(List<String> entries) {
                                 : containsDirectory(entry, location))) {
             return Optional.empty();
         }
-        return Optional.of("repository " + formatLocation(location, isS3 ? endpoint : "")
+        return Optional.of("repository " + Repositories.formatLocation(location, isS3 ? endpoint : "")
                 + " is not within the cluster file's allowed_repositories, " + entries);
     }
 
@@ -68,7 +63,7 @@ public record AllowedRepositories(List<String> entries) {
         String prefix = removeEndpoint(entry);
         String allowedEndpoint = prefix.equals(entry)
                 ? getDefaultEndpoint()
-                : entry.substring(prefix.length() + ENDPOINT_SEPARATOR.length());
+                : entry.substring(prefix.length() + Repositories.ENDPOINT_SEPARATOR.length());
         return (location + "/").startsWith(removeTrailingSlashes(prefix) + "/")
                 && removeTrailingSlashes(endpoint).equals(removeTrailingSlashes(allowedEndpoint));
     }
@@ -93,7 +88,7 @@ public record AllowedRepositories(List<String> entries) {
     }
 
     private static String removeEndpoint(String entry) {
-        int index = entry.indexOf(ENDPOINT_SEPARATOR);
+        int index = entry.indexOf(Repositories.ENDPOINT_SEPARATOR);
         return entry.startsWith(S3_SCHEME) && index >= 0 ? entry.substring(0, index) : entry;
     }
 

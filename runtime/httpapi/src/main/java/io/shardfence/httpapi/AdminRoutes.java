@@ -19,6 +19,7 @@ public final class AdminRoutes {
             createRoute("POST", "/v1/jobs", "command.reshard", "id", "range", "to"),
             createRoute("POST", "/v1/jobs", "command.drain", "id", "shard"),
             createRoute("POST", "/v1/repository-jobs", "command.begin_repository_job", "id"),
+            createRoute("POST", "/v1/backup-schedule", "command.set_backup_schedule", "id", "every_ms"),
             createRoute("POST", "/v1/jobs/{job}/abort", "command.abort", "id"),
             createRoute("POST", "/v1/jobs/{job}/update", "command.update_job", "id"),
             createRoute("POST", "/v1/settings", "command.update_settings", "id"),

@@ -7,8 +7,12 @@ import java.util.Locale;
 public enum BackupOperation {
     BACKUP("/v1/backups", "repository", "full hold max_pause_ms new_repository unencrypted"),
     BACKUP_LIST("/v1/backups/list", "repository", ""),
-    BACKUP_PRUNE("/v1/backups/prune", "repository keep", ""),
-    VERIFY("/v1/backups/verify", "repository", "backup quick"),
+    BACKUP_PRUNE("/v1/backups/prune", "repository", "keep keep_within_ms keep_daily keep_monthly keep_yearly"),
+    BACKUP_SCHEDULE(
+            "/v1/backups/schedule",
+            "",
+            "repository every_ms off hold max_pause_ms new_repository unencrypted keep keep_within_ms keep_daily keep_monthly keep_yearly"),
+    VERIFY("/v1/backups/verify", "repository", "backup quick new"),
     RESTORE("/v1/restore", "repository", "backup unpinned"),
     RESTORE_DISCARD("/v1/restore/discard", "", "repository"),
 
@@ -23,6 +27,16 @@ public enum BackupOperation {
         this.path = path;
         this.requiredFields = "id " + requiredFields;
         this.optionalFields = "timeout_ms " + optionalFields;
+    }
+
+    /** Returns whether the command takes an id, under which any node can repeat it without a second effect. */
+    public boolean isJob() {
+        return this == BACKUP || this == BACKUP_PRUNE || this == BACKUP_SCHEDULE || this == VERIFY;
+    }
+
+    /** Returns whether the command itself moves rows, so that it needs a heap of its own. */
+    public boolean movesRows() {
+        return !isJob() && this != BACKUP_LIST;
     }
 
     public PathTemplate getPath() {

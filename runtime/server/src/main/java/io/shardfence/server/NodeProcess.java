@@ -20,6 +20,7 @@ import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.raft.RaftOptions;
 import io.shardfence.routing.ClusterClient;
+import io.shardfence.server.http.CommandRunner;
 import io.shardfence.server.http.HttpServer;
 import io.shardfence.server.migration.Migration;
 import io.shardfence.server.migration.ProcessVersion;
@@ -63,6 +64,7 @@ public final class NodeProcess {
     private final NodeEntry node;
     private final boolean bootstrap;
     private final Runnable onFormed;
+    private final CommandRunner commandRunner;
     private final Function<Executor, Workers> workersFactory;
     private final CompletableFuture<EventLoopRuntime> runtimeFuture = new CompletableFuture<>();
 
@@ -80,8 +82,10 @@ public final class NodeProcess {
             NodeEntry node,
             boolean bootstrap,
             Runnable onFormed,
-            Function<Executor, Workers> workersFactory) {
+            Function<Executor, Workers> workersFactory,
+            CommandRunner commandRunner) {
         this.workersFactory = workersFactory;
+        this.commandRunner = commandRunner;
         this.onFormed = onFormed;
         this.file = file;
         this.node = node;
@@ -95,6 +99,7 @@ public final class NodeProcess {
      * @param bootstrap whether a coordinator without a replica founds the coordinator group
      * @param onFormed runs once, on another thread, when a coordinator has applied an entry of the cluster's log
      * @param workersFactory creates a server's workers, given the executor of its logic thread
+     * @param commandRunner runs the commands of the HTTP routes that submit jobs
      * @throws ConfigException if the cluster file or the credentials do not allow the node to start
      */
     public static void run(
@@ -102,8 +107,10 @@ public final class NodeProcess {
             String nodeName,
             boolean bootstrap,
             Runnable onFormed,
-            Function<Executor, Workers> workersFactory) {
-        NodeProcess process = new NodeProcess(file, file.getNode(nodeName), bootstrap, onFormed, workersFactory);
+            Function<Executor, Workers> workersFactory,
+            CommandRunner commandRunner) {
+        NodeProcess process =
+                new NodeProcess(file, file.getNode(nodeName), bootstrap, onFormed, workersFactory, commandRunner);
         process.checkBootstrap();
         PlatformCheck.checkPlatform();
         ListenerSecurity security = ListenerSecurity.load(file, process.node);
@@ -171,7 +178,7 @@ public final class NodeProcess {
             listeners.add(startRespServer(context));
         }
         // Last, because an answer on the HTTP port tells scripts that all ports are open.
-        listeners.add(HttpServer.start(context));
+        listeners.add(HttpServer.start(context, commandRunner));
         shutdownAction = () -> shutDown(context, listeners);
         LOG.info(
                 "{} of cluster {} is listening on {}, ports {}{}",

@@ -6,10 +6,11 @@ public record JobObservation(String job, long invokeNs, long completeNs, State s
         RUNNING,
         PAUSED,
         COMMITTED,
-        ABORTED
+        ABORTED,
+        FAILED
     }
 
     boolean isTerminal() {
-        return state == State.COMMITTED || state == State.ABORTED;
+        return state != State.RUNNING && state != State.PAUSED;
     }
 }

@@ -110,6 +110,7 @@ enum Bounds {
     SERVER_VOLUMES(Specification.VOLUMES, "restoresAll = false"),
     CRASH_IN_WINDOW(Specification.VOLUMES, "maxCrashes = 1; volumeCount = 1"),
     BACKUP_CUT(Specification.CUT, "maxFaults = 2"),
+    REPOSITORY_JOBS(Specification.JOB, "maxFaults = 2"),
     DONOR_ROLLBACK(Specification.HISTORY, "rollbackCount = 1"),
     THREE_RESTORERS(RESTORE, "mayAbandon = true"),
     RESTORE_JOB(Specification.LOAD, "imports = false"),

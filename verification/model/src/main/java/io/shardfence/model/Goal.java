@@ -45,6 +45,7 @@ enum Goal {
     CRASHED_NODE_SERVES(Bounds.CRASH_IN_WINDOW, "CrashedNodeServes"),
     RESUMED_SITE_SERVES(Bounds.CRASH_IN_WINDOW, "ResumedSiteServes"),
     BACKUP_SURVIVES_FAILOVER(Bounds.BACKUP_CUT, "BackupSurvivesFailover"),
+    JOBS_FINISH_AFTER_FAILOVER(Bounds.REPOSITORY_JOBS, "JobsFinishAfterFailover"),
     COPY_RESUMES_AFTER_ROLLBACK(Bounds.DONOR_ROLLBACK, "CopyResumesAfterRollback"),
     INCREMENT_FOLLOWS_ROLLBACK(Bounds.DONOR_ROLLBACK, "IncrementFollowsRollback"),
     RESUMED_RESTORE_FINISHES(Bounds.THREE_RESTORERS, "ResumedRestoreFinishes"),

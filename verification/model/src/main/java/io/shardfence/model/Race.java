@@ -225,6 +225,22 @@ public enum Race implements KnownRace {
     EARLY_CONFIRMATION(Bounds.BACKUP_CUT, "BackupIsOneInstant", "A shard confirms its cut before all have cut."),
     DEPOSED_LEADER_CONFIRMS(Bounds.BACKUP_CUT, "BackupIsOneInstant", "A cut is confirmed from stale state."),
     UPLOAD_IGNORES_INDEX(Bounds.BACKUP_CUT, "BackupIsOneInstant", "A replica uploads whichever cut it has."),
+    TASK_PRECEDES_COMMIT(
+            Bounds.REPOSITORY_JOBS, "AbortedJobHasNoEffect", "A job publishes or deletes before its commit is logged."),
+    COMMIT_IS_UNWITNESSED(
+            Bounds.REPOSITORY_JOBS,
+            "AbortedJobHasNoEffect",
+            "A job publishes or deletes before its commit is witnessed."),
+    DISCARD_WITHOUT_DECISION(
+            Bounds.REPOSITORY_JOBS, "VisibleBackupIsWhole", "The backup of any job that has ended is discarded."),
+    BASE_IS_NOT_RECHECKED(
+            Bounds.REPOSITORY_JOBS, "VisibleBackupIsWhole", "A backup builds on a base that a prune is deleting."),
+    PIN_IS_NOT_RECHECKED(
+            Bounds.REPOSITORY_JOBS, "VisibleBackupIsWhole", "A restore reads a backup that a prune is deleting."),
+    PRUNE_TRUSTS_ITS_PLAN(
+            Bounds.REPOSITORY_JOBS,
+            "VisibleBackupIsWhole",
+            "A prune deletes files without listing the repository again."),
     CURSOR_IS_A_COUNT(
             Bounds.DONOR_ROLLBACK, "CommitKeepsRows", "A donor resumes at any change count that it has reached."),
     CURSOR_OMITS_LATER_READS(

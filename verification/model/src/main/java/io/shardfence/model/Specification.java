@@ -32,6 +32,7 @@ enum Specification {
     VOLUMES("volumes.pml", "NODE_COUNT 4"),
     SLOTS("slots.pml", "SEGMENTS 2"),
     CUT("cut.pml", "ATTEMPTS 2"),
+    JOB("job.pml", "BACKUPS 3"),
     HISTORY("history.pml", "MAX_INDEX 5"),
     LOAD("load.pml", "SEGMENTS 2"),
     SPLIT("split.pml", "MOVES 3"),

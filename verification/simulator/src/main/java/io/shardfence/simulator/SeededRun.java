@@ -18,6 +18,7 @@ import io.shardfence.simulator.workload.DataWorkload;
 import io.shardfence.simulator.workload.NodeProvisioner;
 import io.shardfence.simulator.workload.OperatorWorkload;
 import io.shardfence.simulator.workload.OverloadWorkload;
+import io.shardfence.simulator.workload.RepositoryJobWorkload;
 import io.shardfence.simulator.workload.SnapshotWindowWorkload;
 import io.shardfence.simulator.workload.SplitWorkload;
 import java.util.SplittableRandom;
@@ -44,6 +45,9 @@ public final class SeededRun {
     /** One seed of this many takes backups beside the ordinary workload. */
     static final int BACKUP_SEED_INTERVAL = 3;
 
+    /** These seeds run backup, verify and prune jobs. None of them has the other backup workload, which uses the same workers. */
+    static final int REPOSITORY_JOB_SEED_INTERVAL = 2 * BACKUP_SEED_INTERVAL;
+
     /** Without a race, one seed of this many also opens windows for volume snapshots. */
     private static final int SNAPSHOT_WINDOW_SEED_INTERVAL = 7;
 
@@ -58,6 +62,7 @@ public final class SeededRun {
     private final Simulation simulation;
     private final @Nullable SplitWorkload splits;
     private final boolean opensSnapshotWindows;
+    private final boolean runsRepositoryJobs;
 
     public SeededRun(long seed, RuleSet rules) {
         this(seed, rules, MAX_CHUNK_COUNT);
@@ -71,6 +76,7 @@ public final class SeededRun {
         splits = seed % SPLIT_SEED_INTERVAL == 0 && rules.equals(RuleSet.PRODUCTION)
                 ? new SplitWorkload(shape.chunkCount(), maxChunkCount)
                 : null;
+        runsRepositoryJobs = seed % REPOSITORY_JOB_SEED_INTERVAL == 2 && rules.equals(RuleSet.PRODUCTION);
         opensSnapshotWindows = seed % SNAPSHOT_WINDOW_SEED_INTERVAL == 1 && rules.equals(RuleSet.PRODUCTION);
         simulation = new Simulation(
                 seed, shape, splits == null ? rules : splits, (int) Draws.drawLogUniform(random, 8, 100));
@@ -142,6 +148,8 @@ public final class SeededRun {
         Runnable stopBackups = seed % BACKUP_SEED_INTERVAL == 0
                 ? new BackupWorkload(cluster, simulation.getRecorder())::stop
                 : () -> {};
+        Runnable stopJobs =
+                runsRepositoryJobs ? new RepositoryJobWorkload(cluster, simulation.getRecorder())::stop : () -> {};
         Runnable stopWindows = opensSnapshotWindows
                 ? new SnapshotWindowWorkload(cluster, simulation.getRecorder(), simulation.startOperator())::stop
                 : () -> {};
@@ -156,6 +164,7 @@ public final class SeededRun {
         faults.stop();
         operators.stop();
         stopBackups.run();
+        stopJobs.run();
         stopWindows.run();
         data.setMeanIntervalMs(LIVENESS_OPERATION_INTERVAL_MS);
         new LivenessPhase(simulation, networkFaults).run(operators.getJobs(), data);

@@ -64,13 +64,22 @@ class BackupConfirmationTest extends WrongRowScenario {
     }
 
     @Test
-    void deadAndSilentConfirmersFailNoBackup() {
+    void pageIsRefusedWhileTheOnlyLiveConfirmerIsSilent() {
         ShardCut cut = takeCut();
         SimulatedNode leader = getLeader();
         getFollowers().get(0).getProcess().crash();
         cluster.getNetwork()
                 .addFilter(
                         (sender, receiver, lane, message) -> !message.getScrub().hasCutPage());
+
+        assertThat(readCut(leader, cut)).isEmpty();
+    }
+
+    @Test
+    void deadConfirmersFailNoBackup() {
+        ShardCut cut = takeCut();
+        SimulatedNode leader = getLeader();
+        getFollowers().forEach(follower -> follower.getProcess().crash());
 
         assertThat(readCut(leader, cut)).hasSize(KEY_COUNT);
     }

@@ -147,7 +147,7 @@ public final class Leader implements StateListener {
 
         holdExpiry = new HoldExpiry(context, proposer);
         windows = new SnapshotWindowDriver(context, proposer);
-        repositoryJobs = new RepositoryJobs(context, proposer, directives);
+        repositoryJobs = new RepositoryJobs(context, proposer);
         commands = new CommandHandler(context, proposer, directives, moves, capacity, removals, repositoryJobs);
         stopGrace = new StopGrace(context, moves, commands::submitCall);
         JobQueries jobQueries = new JobQueries(context, jobs, capacity, removals, repositoryJobs);

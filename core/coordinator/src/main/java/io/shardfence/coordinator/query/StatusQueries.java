@@ -10,6 +10,7 @@ import io.shardfence.coordinator.move.MoveTracker;
 import io.shardfence.coordinator.move.TrackedCopy;
 import io.shardfence.coordinator.move.WaitReasons;
 import io.shardfence.coordinator.placement.PlacementWarnings;
+import io.shardfence.coordinator.repository.BackupScheduler;
 import io.shardfence.coordinator.space.DiskSpace;
 import io.shardfence.coordinator.state.ActiveJob;
 import io.shardfence.coordinator.state.ClusterState;
@@ -98,6 +99,7 @@ public record StatusQueries(
                 .filter(group -> !group.isAvailable() || (health.isImpaired(group) && !health.isRetired(group)))
                 .toList();
         StatusReply.Builder status = describeBriefStatus();
+        BackupScheduler.describeSchedule(state).ifPresent(status::setBackupSchedule);
         boolean hasPendingWork = balancerQueries.describeBalancer(status);
         boolean isSettled = !state.isRolledBack() && moves.getAll().isEmpty() && !hasPendingWork;
         boolean balanced = isSettled

@@ -20,4 +20,7 @@ public interface RepositoryJobDriver {
     default boolean cleanUp(Job ended) {
         return true;
     }
+
+    /** Runs when the driver is dropped: after its cleanup, at a pause of the job, or at the end of the leadership. */
+    default void close() {}
 }

@@ -2,7 +2,6 @@ package io.shardfence.coordinator.repository;
 
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.context.Proposer;
-import io.shardfence.coordinator.move.DirectiveSender;
 import io.shardfence.coordinator.move.WaitReasons;
 import io.shardfence.coordinator.state.ActiveJob;
 import io.shardfence.coordinator.state.CommandActions;
@@ -17,6 +16,7 @@ import io.shardfence.protocol.wire.JobMessage;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -24,8 +24,9 @@ import java.util.TreeSet;
 public final class RepositoryJobs {
     private final LeaderContext context;
     private final Proposer proposer;
-    private final DirectiveSender directives;
     private final SecretDistributor secrets;
+    private final ServerCalls calls;
+    private final BackupScheduler scheduler;
     private final DeferredTask advanceTask;
     private final Map<String, Run> runsByJob = new LinkedHashMap<>();
     private final Set<String> releasedStopIds = new TreeSet<>();
@@ -33,11 +34,12 @@ public final class RepositoryJobs {
 
     private record Run(RunningJob job, RepositoryJobDriver driver) {}
 
-    public RepositoryJobs(LeaderContext context, Proposer proposer, DirectiveSender directives) {
+    public RepositoryJobs(LeaderContext context, Proposer proposer) {
         this.context = context;
         this.proposer = proposer;
-        this.directives = directives;
         secrets = new SecretDistributor(context);
+        calls = new ServerCalls(context);
+        scheduler = new BackupScheduler(context, proposer);
         advanceTask = new DeferredTask(context.env().scheduler(), this::advanceJobs);
     }
 
@@ -45,8 +47,9 @@ public final class RepositoryJobs {
     public void onCommandLogged(AdminRequest request, CommandReply reply) {
         if (request.getCommand().hasBeginRepositoryJob()
                 && reply.getOutcome().getStatus() == OutcomeStatus.OUTCOME_STATUS_OK) {
-            if (request.hasJobSecrets() && context.state().jobs.findActive(reply.getId()) != null) {
-                secrets.replaceSecrets(reply.getId(), request.getJobSecrets());
+            ActiveJob job = context.state().jobs.findActive(reply.getId());
+            if (request.hasJobSecrets() && job != null) {
+                secrets.replaceSecrets(job, request.getJobSecrets());
             }
             advanceTask.request();
         }
@@ -55,10 +58,13 @@ public final class RepositoryJobs {
     public void onMessage(int server, JobMessage message) {
         if (message.hasSecrets()) {
             secrets.onSecrets(message.getJob(), message.getSecrets());
+        } else if (message.hasReplies()) {
+            calls.onReplies(server, message.getReplies());
         }
     }
 
     public void onTick() {
+        scheduler.onTick();
         secrets.onTick(context.state().jobs.listRepositoryJobs());
         advanceJobs();
     }
@@ -75,13 +81,16 @@ public final class RepositoryJobs {
 
     public void close() {
         closed = true;
+        runsByJob.values().forEach(run -> run.driver().close());
     }
 
     private RepositoryJobDriver createDriver(RunningJob job) {
         return switch (job.getRecord().getCommand().getSpecCase()) {
             case RESTORE, IMPORT -> new LoadJobDriver(job);
-            case BACKUP, VERIFY, PRUNE, SPEC_NOT_SET ->
-                () -> job.failJob(Outcomes.createRejected("this version has no driver for the job"));
+            case BACKUP -> new BackupDriver(job, calls);
+            case VERIFY -> new VerifyDriver(job, calls);
+            case PRUNE -> new PruneDriver(job, calls);
+            case SPEC_NOT_SET -> () -> job.failJob(Outcomes.createRejected("this version has no driver for the job"));
         };
     }
 
@@ -93,7 +102,8 @@ public final class RepositoryJobs {
         for (ActiveJob active : context.state().jobs.listRepositoryJobs()) {
             neededJobs.add(active.getId());
             if (active.isPaused()) {
-                runsByJob.remove(active.getId());
+                Optional.ofNullable(runsByJob.remove(active.getId()))
+                        .ifPresent(run -> run.driver().close());
                 continue;
             }
             Run run = runsByJob.computeIfAbsent(active.getId(), id -> {
@@ -114,7 +124,11 @@ public final class RepositoryJobs {
 
     private static boolean cleanUp(Run run) {
         run.job().releaseHold();
-        return run.driver().cleanUp(run.job().getDescription());
+        boolean isClean = run.driver().cleanUp(run.job().getDescription());
+        if (isClean) {
+            run.driver().close();
+        }
+        return isClean;
     }
 
     private void releaseUnneededHolds() {

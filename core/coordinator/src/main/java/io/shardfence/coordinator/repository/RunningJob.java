@@ -6,6 +6,7 @@ import io.shardfence.coordinator.state.ActionResult;
 import io.shardfence.coordinator.state.ActiveJob;
 import io.shardfence.coordinator.state.CommandActions;
 import io.shardfence.protocol.Repositories;
+import io.shardfence.protocol.wire.BeginRepositoryJobCommand;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CoordinatorAction;
 import io.shardfence.protocol.wire.Job;
@@ -16,6 +17,7 @@ import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.RepositoryAccess;
 import io.shardfence.protocol.wire.RepositoryJobRecord;
 import io.shardfence.protocol.wire.StopCommand;
+import io.shardfence.protocol.wire.WorkProgress;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.Objects;
@@ -31,7 +33,7 @@ public final class RunningJob {
     private final Proposer proposer;
     private final SecretDistributor secrets;
     private final ActiveJob job;
-    private final Runnable onStepApplied;
+    private final Runnable advanceRequester;
     private final Set<String> unloggedNotices = new LinkedHashSet<>();
     private @Nullable JobProgress progress;
     private String waitReason = "";
@@ -43,12 +45,12 @@ public final class RunningJob {
             Proposer proposer,
             SecretDistributor secrets,
             ActiveJob job,
-            Runnable onStepApplied) {
+            Runnable advanceRequester) {
         this.context = context;
         this.proposer = proposer;
         this.secrets = secrets;
         this.job = job;
-        this.onStepApplied = onStepApplied;
+        this.advanceRequester = advanceRequester;
     }
 
     public LeaderContext getContext() {
@@ -78,7 +80,12 @@ public final class RunningJob {
 
     /** Returns the repository with the job's secrets. */
     public RepositoryAccess getAccess() {
-        return Repositories.createAccess(getRecord().getCommand().getRepository(), secrets.getSecrets(getId()));
+        BeginRepositoryJobCommand command = getRecord().getCommand();
+        return Repositories.createAccess(command.getRepository(), secrets.getSecrets(getId())).toBuilder()
+                .setMarker(command.getSubmission().getMarker())
+                .setUsesServerKey(command.getSubmission().getUsesServerKey())
+                .setKeepsMarker(command.getSubmission().getScheduled())
+                .build();
     }
 
     /**
@@ -111,13 +118,18 @@ public final class RunningJob {
         proposer.submitAction(action.toBuilder(), result -> {
             unappliedCount--;
             callback.accept(result);
-            onStepApplied.run();
+            requestAdvance();
         });
     }
 
     /** Returns a command with the job as its caller. */
     public Command.Builder createCommand(String commandId) {
         return Command.newBuilder().setId(commandId).setCaller("job " + getId());
+    }
+
+    /** Makes the driver advance after this turn, without waiting for a tick. */
+    public void requestAdvance() {
+        advanceRequester.run();
     }
 
     public void finishJob(JobResult.Builder result) {
@@ -166,6 +178,21 @@ public final class RunningJob {
         return unappliedCount > 0;
     }
 
+    boolean lacksSecrets() {
+        return secrets.lacksSecrets(job);
+    }
+
+    boolean hasExpiredToken() {
+        return secrets.hasExpiredToken(getId());
+    }
+
+    /** Returns whether {@code failure} is due to an expired session token, so that the work must be retried without a timeout. */
+    boolean awaitsNewToken(WorkProgress failure) {
+        return failure.hasExpiredTokenHash()
+                && !getDescription().hasEndTimeUs()
+                && secrets.awaitsNewToken(getId(), failure.getExpiredTokenHash());
+    }
+
     boolean needsHold(String heldStopId) {
         return stopId.equals(heldStopId);
     }
@@ -179,6 +206,8 @@ public final class RunningJob {
             described
                     .setNeedsSecrets(true)
                     .setWaitingFor("the repository's key or credentials; repeat the command with this job's --id");
+        } else if (hasExpiredToken()) {
+            described.setHasExpiredToken(true).setWaitingFor("a new AWS session token; repeat the command with one");
         } else if (!isWitnessed()) {
             described.setWaitingFor("a majority of the witness shards");
         } else if (!waitReason.isEmpty()) {

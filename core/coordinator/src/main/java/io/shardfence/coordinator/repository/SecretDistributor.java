@@ -7,6 +7,7 @@ import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.JobMessage;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
+import io.shardfence.protocol.wire.RepositoryLocation;
 import io.shardfence.protocol.wire.RepositorySecrets;
 import java.util.List;
 import java.util.Map;
@@ -23,9 +24,14 @@ final class SecretDistributor {
 
     private static final long REQUEST_INTERVAL_MS = 250;
     private static final int SERVERS_PER_REQUEST = 16;
+    /** A waiting backup keeps its cut pinned, which costs disk space. */
+    private static final long MAX_TOKEN_WAIT_MS = 12 * 3_600_000L;
 
     private final LeaderContext context;
     private final Map<String, RepositorySecrets> secretsByJob = new TreeMap<>();
+    /** When a server first found the job's current session token expired. */
+    private final Map<String, Long> expiryMsByJob = new TreeMap<>();
+
     private long nextSendMs = Long.MIN_VALUE;
     private long nextRequestMs = Long.MIN_VALUE;
     private int nextServerIndex;
@@ -43,10 +49,37 @@ final class SecretDistributor {
                 && !secretsByJob.containsKey(job.getId());
     }
 
-    /** Takes the secrets of a command, which replace earlier ones, so that a repeated command can renew a session token. */
-    void replaceSecrets(String job, RepositorySecrets secrets) {
-        secretsByJob.put(job, secrets);
-        sendToServers(JobMessage.newBuilder().setJob(job).setSecrets(secrets));
+    /** Takes the secrets of a command. They replace those of its job, and of every job on the same repository whose token has expired. */
+    void replaceSecrets(ActiveJob receiver, RepositorySecrets secrets) {
+        for (ActiveJob job : context.state().jobs.listRepositoryJobs()) {
+            if (job.getId().equals(receiver.getId())
+                    || (hasExpiredToken(job.getId()) && getRepository(job).equals(getRepository(receiver)))) {
+                if (!secrets.equals(secretsByJob.put(job.getId(), secrets))) {
+                    expiryMsByJob.remove(job.getId());
+                }
+                sendToServers(JobMessage.newBuilder().setJob(job.getId()).setSecrets(secrets));
+            }
+        }
+    }
+
+    boolean hasExpiredToken(String job) {
+        return expiryMsByJob.containsKey(job);
+    }
+
+    /** Takes a server's report that a token has expired, and returns whether {@code job} should retry until it gets another. */
+    boolean awaitsNewToken(String job, int expiredTokenHash) {
+        secretsByJob.forEach((holder, secrets) -> {
+            if (!secrets.getS3SessionToken().isEmpty()
+                    && secrets.getS3SessionToken().hashCode() == expiredTokenHash) {
+                expiryMsByJob.putIfAbsent(holder, context.getNowMs());
+            }
+        });
+        return !getSecrets(job).getS3SessionToken().isEmpty()
+                && context.getNowMs() - expiryMsByJob.getOrDefault(job, context.getNowMs()) < MAX_TOKEN_WAIT_MS;
+    }
+
+    private static RepositoryLocation getRepository(ActiveJob job) {
+        return job.getRepositoryJob().getCommand().getRepository();
     }
 
     void onSecrets(String job, RepositorySecrets secrets) {
@@ -77,6 +110,7 @@ final class SecretDistributor {
         for (String job : List.copyOf(secretsByJob.keySet())) {
             if (!neededJobs.contains(job)) {
                 secretsByJob.remove(job);
+                expiryMsByJob.remove(job);
                 sendToServers(JobMessage.newBuilder().setJob(job).setEnded(true));
             }
         }

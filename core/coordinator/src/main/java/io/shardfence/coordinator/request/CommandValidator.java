@@ -87,6 +87,8 @@ final class CommandValidator {
             }
             case BEGIN_REPOSITORY_JOB ->
                 new RepositoryJobValidator(this, problems).checkJob(command.getBeginRepositoryJob());
+            case SET_BACKUP_SCHEDULE ->
+                new RepositoryJobValidator(this, problems).checkSchedule(command.getSetBackupSchedule());
             case MAINTENANCE -> {
                 checkName("node", command.getMaintenance().getNode());
                 problems.checkRange("duration_ms", command.getMaintenance().getDurationMs(), 0, MAX_MAINTENANCE_MS);

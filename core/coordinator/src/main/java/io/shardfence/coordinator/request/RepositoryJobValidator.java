@@ -1,8 +1,10 @@
 package io.shardfence.coordinator.request;
 
 import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.wire.BackupSchedule;
 import io.shardfence.protocol.wire.BeginRepositoryJobCommand;
 import io.shardfence.protocol.wire.LoadSpec;
+import io.shardfence.protocol.wire.PruneSpec;
 
 /** Checks the arguments of a repository job. */
 record RepositoryJobValidator(CommandValidator validator, Problems problems) {
@@ -17,13 +19,18 @@ record RepositoryJobValidator(CommandValidator validator, Problems problems) {
                 MAX_LOCATION_LENGTH);
         validator.checkText("repository.repository_id", job.getRepository().getRepositoryId());
         problems.checkRange("submission.timeout_ms", job.getSubmission().getTimeoutMs(), 1, Long.MAX_VALUE / 16);
+        // The marker also proves that the caller can write to the repository that the servers are to change.
+        problems.checkCondition(
+                !(job.hasBackup() || job.hasVerify() || job.hasPrune())
+                        || !job.getSubmission().getMarker().isEmpty(),
+                "submission.marker is required");
         switch (job.getSpecCase()) {
             case BACKUP -> {
                 validator.checkOptionalName("hold", job.getBackup().getHold());
                 problems.checkRange("max_pause_ms", job.getBackup().getMaxPauseMs(), 0, Limits.MAX_CUT_PAUSE_MS);
             }
             case VERIFY -> validator.checkOptionalName("backup", job.getVerify().getBackup());
-            case PRUNE -> problems.checkRange("keep", job.getPrune().getKeep(), 1, Integer.MAX_VALUE);
+            case PRUNE -> checkRetention(job.getPrune());
             case RESTORE -> {
                 checkLoad(job.getRestore());
                 problems.checkRange("restore_version", job.getRestore().getRestoreVersion(), 1, Long.MAX_VALUE);
@@ -44,5 +51,30 @@ record RepositoryJobValidator(CommandValidator validator, Problems problems) {
         problems.checkRange(
                 "the length of served_manifest", load.getServedManifest().size(), 0, MAX_MANIFEST_BYTES);
         problems.checkRange("table_byte_count", load.getTableByteCount(), 0, Long.MAX_VALUE);
+    }
+
+    void checkSchedule(BackupSchedule schedule) {
+        if (schedule.getEveryMs() == 0) {
+            return;
+        }
+        problems.checkRange(
+                "every_ms", schedule.getEveryMs(), Limits.MIN_BACKUP_INTERVAL_MS, Limits.MAX_BACKUP_INTERVAL_MS);
+        checkJob(BeginRepositoryJobCommand.newBuilder()
+                .setRepository(schedule.getRepository())
+                .setSubmission(schedule.getSubmission())
+                .setBackup(schedule.getBackup())
+                .build());
+        problems.checkCondition(!schedule.getSubmission().getHasSecrets(), "a schedule has no secrets");
+        if (schedule.hasRetention()) {
+            checkRetention(schedule.getRetention());
+        }
+    }
+
+    private void checkRetention(PruneSpec spec) {
+        problems.checkRange("keep", spec.getKeep(), 1, Integer.MAX_VALUE);
+        problems.checkRange("keep_within_ms", spec.getKeepWithinMs(), 0, Long.MAX_VALUE);
+        problems.checkRange("keep_daily", spec.getKeepDaily(), 0, Integer.MAX_VALUE);
+        problems.checkRange("keep_monthly", spec.getKeepMonthly(), 0, Integer.MAX_VALUE);
+        problems.checkRange("keep_yearly", spec.getKeepYearly(), 0, Integer.MAX_VALUE);
     }
 }

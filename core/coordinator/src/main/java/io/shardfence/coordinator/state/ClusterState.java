@@ -53,6 +53,7 @@ public final class ClusterState implements CoordinatorView {
     public final RestoreActions restores;
     public final LoadJobActions loads;
     public final BackupActions backups;
+    public final ScheduleActions schedule;
     public final VolumeActions volumes;
     public final NodeActions nodes;
     public final SplitActions splits;
@@ -101,6 +102,7 @@ public final class ClusterState implements CoordinatorView {
         restores = new RestoreActions(this, context, checkpoint);
         volumes = new VolumeActions(this, context, checkpoint);
         backups = new BackupActions(context, checkpoint);
+        schedule = new ScheduleActions(this, context, checkpoint);
         moves = new MoveActions(this, context, copies, checkpoint);
         jobActions = new JobActions(this, context);
         repositoryJobs = new RepositoryJobActions(this, context);
@@ -177,6 +179,7 @@ public final class ClusterState implements CoordinatorView {
         jobs.saveCheckpoint(checkpoint);
         holds.saveCheckpoint(checkpoint);
         backups.saveCheckpoint(checkpoint);
+        schedule.saveCheckpoint(checkpoint);
         volumes.saveCheckpoint(checkpoint);
         return recovery.getRecord().hasHistory() ? checkpoint.setRecovery(recovery.getRecord()) : checkpoint;
     }

@@ -208,6 +208,7 @@ public final class CommandActions {
             case STOP -> state.holds.stop(command, action);
             case START -> state.holds.start(command, action);
             case RESHARD, DRAIN -> state.jobActions.beginJob(command, action);
+            case SET_BACKUP_SCHEDULE -> state.schedule.setSchedule(command.getSetBackupSchedule());
             case BEGIN_REPOSITORY_JOB -> state.repositoryJobs.beginJob(command, action.getCapacityRefusal());
             case ABORT -> state.jobActions.abort(command, action);
             case UPDATE_JOB -> state.jobActions.updateJob(command.getUpdateJob());
@@ -278,6 +279,8 @@ public final class CommandActions {
         } else if (command.hasAbandonRestore()) {
             // A retry of `restore --abandon` reads the version anew.
             arguments.getAbandonRestoreBuilder().clearVersion();
+        } else if (command.hasSetBackupSchedule()) {
+            arguments.getSetBackupScheduleBuilder().clearSubmission();
         } else if (command.hasBeginRepositoryJob()) {
             arguments.getBeginRepositoryJobBuilder().clearSubmission();
         } else if (command.hasBeginBackupOperation()) {

@@ -2,6 +2,9 @@ package io.shardfence.coordinator.state;
 
 /** The coordinator's rare windows. */
 public enum CoordinatorProbe {
+    BACKUP_UPLOADING,
+    BACKUP_CUT_REPEATED,
+    BACKUP_CUT_LOST,
     STOP_ABORTS_MOVE,
     STOP_WAITS_FOR_DRAIN,
     DRAIN_AWAITS_INHERITED_MOVE,

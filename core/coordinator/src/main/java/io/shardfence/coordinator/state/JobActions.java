@@ -148,7 +148,9 @@ final class JobActions {
             return Outcomes.createRejected("job " + id + " cannot be paused; abort it, and repeat its command later");
         }
         if (active.isRepositoryJob()
-                && (update.hasBytesPerSecond() || update.hasMaxConcurrentMoves() || update.hasLatencyBudgetUs())) {
+                && (update.getBytesPerSecond() != 0
+                        || update.getMaxConcurrentMoves() != 0
+                        || update.hasLatencyBudgetUs())) {
             return Outcomes.createRejected(
                     "job " + id + " has no limits of its own; see `balancer set --latency-budget`");
         }

@@ -39,6 +39,9 @@ final class RepositoryJobActions {
             return Outcomes.createRetryable(MAX_ACTIVE_COUNT + " repository jobs are already active");
         }
         BeginRepositoryJobCommand begin = command.getBeginRepositoryJob();
+        if (!state.schedule.admitJob(command.getId(), begin)) {
+            return Outcomes.createRejected("the backup schedule has changed");
+        }
         if (LoadJobActions.isLoad(begin)) {
             Optional<String> refusal = state.loads.findRefusal(begin, capacityRefusal);
             if (refusal.isPresent()) {
@@ -97,6 +100,7 @@ final class RepositoryJobActions {
         if (step.hasResult()) {
             active.job = job.clearStage().setResult(step.getResult()).build();
             state.jobs.endJob(active, JobState.JOB_STATE_COMMITTED);
+            state.schedule.onJobEnded(active.job);
         } else if (step.hasFailure()) {
             failJob(active, step.getFailure());
         }
@@ -119,5 +123,6 @@ final class RepositoryJobActions {
         Job.Builder job = active.job.toBuilder().setFailure(failure);
         active.job = (active.repositoryJob.getCommitTimeUs() == 0 ? job : job.setStage(FAILED_AFTER_COMMIT)).build();
         state.jobs.endJob(active, JobState.JOB_STATE_FAILED);
+        state.schedule.onJobEnded(active.job);
     }
 }

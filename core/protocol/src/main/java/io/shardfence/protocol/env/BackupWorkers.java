@@ -1,12 +1,14 @@
 package io.shardfence.protocol.env;
 
-import io.shardfence.protocol.wire.ProbeRepository;
 import io.shardfence.protocol.wire.RepositoryAccess;
+import io.shardfence.protocol.wire.RepositoryTask;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.ShardCut;
+import io.shardfence.protocol.wire.TaskResult;
 import io.shardfence.protocol.wire.WorkProgress;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +22,8 @@ public interface BackupWorkers {
     Scheduler.Cancellable startUpload(
             String backupId, RepositoryAccess repository, CutSource source, Consumer<WorkProgress> listener);
 
-    Scheduler.Cancellable startProbe(ProbeRepository probe, Consumer<WorkProgress> listener);
+    /** {@code listener} runs once. Its result counts only if its progress is complete. */
+    Scheduler.Cancellable startTask(RepositoryTask task, BiConsumer<WorkProgress, TaskResult> listener);
 
     /** {@code deleteVersions} are those that {@code reader} can read besides the rows. */
     record CutSource(ShardCut cut, boolean incremental, List<Integer> deleteVersions, CutReader reader) {}
@@ -30,9 +33,14 @@ public interface BackupWorkers {
         void readPage(int deleteVersion, RowCursor from, Consumer<CutPage> onPage);
     }
 
-    /** {@code rows} decodes on the thread that calls it. {@code next} is null after the last page. */
+    /** {@code rows} decodes on the thread that calls it. {@code next} is null after the last page. An {@code unconfirmed} page is of a shard's only live replica. */
     record CutPage(
             Supplier<List<Row>> rows,
             long scannedByteCount,
-            @Nullable RowCursor next) {}
+            @Nullable RowCursor next,
+            boolean unconfirmed) {
+        public CutPage(Supplier<List<Row>> rows, long scannedByteCount, @Nullable RowCursor next) {
+            this(rows, scannedByteCount, next, false);
+        }
+    }
 }

@@ -2,7 +2,7 @@ package io.shardfence.backup.job;
 
 import io.shardfence.api.backup.Failures;
 import io.shardfence.backup.repository.Repository;
-import io.shardfence.config.AllowedRepositories;
+import io.shardfence.protocol.Repositories;
 import io.shardfence.protocol.wire.KnownRepository;
 import io.shardfence.protocol.wire.RepositoryAccess;
 import io.shardfence.protocol.wire.StatusReply;
@@ -17,13 +17,11 @@ import java.util.Optional;
  * @param acceptsUnencrypted a repository may be created without a key
  */
 public record BackupDestination(RepositoryAccess access, boolean acceptsNewRepository, boolean acceptsUnencrypted) {
-    /** The limit of a text in a command. */
-    private static final int MAX_LOCATION_LENGTH = 1_024;
-
     /** Creates nothing if it refuses the location. */
     public Repository openRepository(StatusReply status) throws IOException {
         Optional<String> foundId = Repository.findRepositoryId(access);
-        String location = formatLocation(access);
+        String location = Repositories.describeRepository(Repositories.getLocation(access))
+                .getLocation();
         for (KnownRepository known : status.getRepositoriesList()) {
             if (!acceptsNewRepository
                     && known.getLocation().equals(location)
@@ -35,24 +33,20 @@ public record BackupDestination(RepositoryAccess access, boolean acceptsNewRepos
             }
         }
         if (foundId.isPresent()) {
-            return Repository.open(access);
+            return requireOwnRepository(Repository.open(access), status);
         } else if (access.getKey().isEmpty() && !acceptsUnencrypted) {
             throw new IllegalArgumentException("the cluster has credentials, so a new repository at " + location
                     + " needs --key-file, or --unencrypted");
         }
-        return Repository.openOrCreate(access, status.getClusterId());
+        return requireOwnRepository(Repository.openOrCreate(access, status.getClusterId()), status);
     }
 
-    /** Returns what the cluster records of {@code repository}. */
-    static KnownRepository describeRepository(Repository repository) {
-        return KnownRepository.newBuilder()
-                .setLocation(formatLocation(repository.getAccess()))
-                .setRepositoryId(repository.getAccess().getRepositoryId())
-                .build();
-    }
-
-    private static String formatLocation(RepositoryAccess access) {
-        String location = AllowedRepositories.formatLocation(access.getLocation(), access.getS3Endpoint());
-        return location.substring(Math.max(0, location.length() - MAX_LOCATION_LENGTH));
+    private static Repository requireOwnRepository(Repository repository, StatusReply status) {
+        if (!status.getClusterId().equals(repository.getClusterId())) {
+            repository.close();
+            throw Failures.createRejected(repository.getAccess().getLocation() + " holds the backups of cluster "
+                    + repository.getClusterId() + ", not of " + status.getClusterId() + "; choose another repository");
+        }
+        return repository;
     }
 }

@@ -11,6 +11,7 @@ import io.shardfence.backup.load.TableSizeEstimator;
 import io.shardfence.backup.repository.BackupReader;
 import io.shardfence.backup.repository.FileCheck;
 import io.shardfence.backup.repository.Repository;
+import io.shardfence.protocol.Repositories;
 import io.shardfence.protocol.wire.BackupManifest;
 import io.shardfence.protocol.wire.JobResult;
 import io.shardfence.protocol.wire.KnownRepository;
@@ -47,7 +48,7 @@ public final class RepositoryRestore implements RestoreSource {
         pins = new RestorePins(admin, repository, notices);
         this.acceptsUnpinned = acceptsUnpinned;
         knownRepository = admin.getBriefStatus().getClusterId().equals(repository.getClusterId())
-                ? BackupDestination.describeRepository(repository)
+                ? Repositories.describeRepository(Repositories.getLocation(repository.getAccess()))
                 : KnownRepository.getDefaultInstance();
     }
 

@@ -1,6 +1,8 @@
 package io.shardfence.backup.job;
 
 import io.shardfence.api.admin.AdminException;
+import io.shardfence.backup.repository.Catalog;
+import io.shardfence.backup.repository.JobMarkers;
 import io.shardfence.backup.repository.PartWriter;
 import io.shardfence.backup.repository.Repository;
 import io.shardfence.config.ClusterFile;
@@ -9,11 +11,13 @@ import io.shardfence.protocol.env.BackupWorkers;
 import io.shardfence.protocol.env.BackupWorkers.CutSource;
 import io.shardfence.protocol.env.Scheduler;
 import io.shardfence.protocol.wire.OutcomeStatus;
-import io.shardfence.protocol.wire.ProbeRepository;
 import io.shardfence.protocol.wire.RepositoryAccess;
+import io.shardfence.protocol.wire.RepositoryTask;
+import io.shardfence.protocol.wire.TaskResult;
 import io.shardfence.protocol.wire.WorkProgress;
 import java.io.IOException;
 import java.nio.file.InvalidPathException;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -21,6 +25,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -38,9 +44,11 @@ public final class ServerWorkers implements BackupWorkers {
     private final Executor logicExecutor;
 
     private final ExecutorService threads = Executors.newFixedThreadPool(THREAD_COUNT, ServerWorkers::createThread);
-    /** A probe must not wait for the uploads of another backup. */
-    private final ExecutorService probeThreads =
+    /** No upload waits for a verification. */
+    private final ExecutorService verifyThreads =
             Executors.newFixedThreadPool(THREAD_COUNT, ServerWorkers::createThread);
+    /** For the other tasks, which must not wait for one that hangs on another repository. {@code ServerTasks} bounds their number. */
+    private final ExecutorService taskThreads = Executors.newCachedThreadPool(ServerWorkers::createThread);
 
     private interface Work {
         WorkProgress.Builder run(Repository repository, Consumer<WorkProgress.Builder> reporter)
@@ -62,14 +70,33 @@ public final class ServerWorkers implements BackupWorkers {
                 (deleteVersion, from, onPage) ->
                         logicExecutor.execute(() -> source.reader().readPage(deleteVersion, from, onPage)));
         return startWork(access, listener, (repository, reporter) -> {
-            new PartWriter(repository, backupId, forwarding, MAX_FILE_BYTES).writePart(reporter);
+            // Another replica may have finished while the coordinator had no leader.
+            if (new Catalog(repository)
+                    .findPart(backupId, source.cut().getShard())
+                    .isEmpty()) {
+                new PartWriter(repository, backupId, forwarding, MAX_FILE_BYTES).writePart(reporter);
+            }
             return WorkProgress.newBuilder();
         });
     }
 
     @Override
-    public Scheduler.Cancellable startProbe(ProbeRepository probe, Consumer<WorkProgress> listener) {
-        return startTask(probeThreads, probe.getRepository(), listener, reporter -> runProbe(probe));
+    public Scheduler.Cancellable startTask(RepositoryTask task, BiConsumer<WorkProgress, TaskResult> listener) {
+        AtomicReference<TaskResult> result = new AtomicReference<>(TaskResult.getDefaultInstance());
+        Work work = (repository, reporter) -> {
+            result.set(RepositoryTasks.runForJob(repository, task));
+            return WorkProgress.newBuilder();
+        };
+        return startTask(
+                task.hasVerifyItem() ? verifyThreads : taskThreads,
+                task.getRepository(),
+                progress -> listener.accept(progress, Objects.requireNonNull(result.get())),
+                reporter -> {
+                    WorkProgress.Builder progress = runWork(task.getRepository(), work, reporter);
+                    // The command can verify or prune by itself, so it does not wait for a mount.
+                    return progress.setRejected(
+                            progress.getLacksRepository() && (task.hasPlanVerify() || task.hasPlanPrune()));
+                });
     }
 
     private Scheduler.Cancellable startWork(RepositoryAccess access, Consumer<WorkProgress> listener, Work work) {
@@ -113,27 +140,16 @@ public final class ServerWorkers implements BackupWorkers {
             return clusterFile
                     .readCurrentFile()
                     .findRepositoryRefusal(access.getLocation(), access.getS3Endpoint())
-                    .map(reason -> WorkProgress.newBuilder().setFailure(reason).setRejected(true));
+                    .map(reason -> WorkProgress.newBuilder()
+                            .setFailure(reason)
+                            .setRejected(true)
+                            .setRefusesLocation(true));
         } catch (ConfigException e) {
             // This is no rejection, so that one server's invalid file leaves the work to the other replicas.
             return Optional.of(
                     WorkProgress.newBuilder().setFailure("cannot check allowed_repositories: " + e.getMessage()));
         } catch (InvalidPathException e) {
             return Optional.of(createFailure(e));
-        }
-    }
-
-    private static WorkProgress.Builder runProbe(ProbeRepository probe) {
-        try {
-            try (Repository unused = Repository.open(probe.getRepository())) {
-                return WorkProgress.newBuilder().setComplete(true);
-            } catch (AdminException e) {
-                return WorkProgress.newBuilder()
-                        .setFailure(e.getOutcome().getReason())
-                        .setRejected(probe.getFirstBackup() || Repository.hasAnyBackup(probe.getRepository()));
-            }
-        } catch (IOException | RuntimeException | LinkageError e) {
-            return createFailure(e);
         }
     }
 
@@ -145,17 +161,47 @@ public final class ServerWorkers implements BackupWorkers {
 
     private static WorkProgress.Builder runWork(
             RepositoryAccess access, Work work, Consumer<WorkProgress.Builder> reporter) {
-        boolean opened = false;
-        try (Repository repository = Repository.open(access)) {
-            opened = true;
-            return work.run(repository, reporter).setComplete(true);
+        try {
+            Repository repository;
+            try {
+                repository = openRepository(access);
+            } catch (AdminException e) {
+                return createMissingRepository(e.getOutcome().getReason())
+                        .setRefusesLocation(Repository.hasAnyBackup(access));
+            }
+            try (repository) {
+                if (!access.getMarker().isEmpty() && !JobMarkers.hasMarker(repository, access.getMarker())) {
+                    return createMissingRepository(access.getLocation()
+                            + " lacks a file that the command has written; does this server see a copy?");
+                }
+                return work.run(repository, reporter).setComplete(true);
+            }
         } catch (AdminException e) {
             return WorkProgress.newBuilder()
-                    .setFailure(e.getOutcome().getReason()
-                            + (opened ? "" : "; every server must see the same repository at that location"))
-                    .setRejected(opened && e.getOutcome().getStatus() == OutcomeStatus.OUTCOME_STATUS_REJECTED);
+                    .setFailure(e.getOutcome().getReason())
+                    .setRejected(e.getOutcome().getStatus() == OutcomeStatus.OUTCOME_STATUS_REJECTED);
         } catch (IOException | InterruptedException | RuntimeException | LinkageError e) {
-            return createFailure(e);
+            WorkProgress.Builder failure = createFailure(e);
+            return failure.getFailure().contains("ExpiredToken")
+                    ? failure.setExpiredTokenHash(access.getS3SessionToken().hashCode())
+                    : failure;
         }
+    }
+
+    private static Repository openRepository(RepositoryAccess access) throws IOException {
+        return Repository.open(
+                access.getUsesServerKey()
+                        ? Repository.bindAccess(
+                                access.toBuilder()
+                                        .setKey(RepositoryAccesses.readConfiguredKey())
+                                        .build(),
+                                access.getRepositoryId())
+                        : access);
+    }
+
+    private static WorkProgress.Builder createMissingRepository(String reason) {
+        return WorkProgress.newBuilder()
+                .setFailure(reason + "; every server must see the same repository at that location")
+                .setLacksRepository(true);
     }
 }

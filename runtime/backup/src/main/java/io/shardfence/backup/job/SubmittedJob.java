@@ -57,7 +57,10 @@ public final class SubmittedJob {
     /** Returns the job's current state, and hands the secrets over again if the cluster has lost them. */
     public Job pollJob() {
         Job job = admin.getJob(getId());
-        if (job.getNeedsSecrets()) {
+        if (job.getHasExpiredToken()) {
+            throw Failures.createRetryable("the AWS session token has expired. Job " + getId()
+                    + " keeps its finished work, and goes on once the command is repeated with a new token");
+        } else if (job.getNeedsSecrets()) {
             Failures.requireOk(admin.executeCommand(command, secrets).getOutcome());
         }
         return job;

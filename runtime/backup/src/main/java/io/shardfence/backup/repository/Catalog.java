@@ -3,11 +3,15 @@ package io.shardfence.backup.repository;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.backup.Failures;
 import io.shardfence.api.backup.ParallelTasks;
+import io.shardfence.protocol.Histories;
 import io.shardfence.protocol.wire.BackupLayer;
 import io.shardfence.protocol.wire.BackupManifest;
+import io.shardfence.protocol.wire.BackupSummary;
 import io.shardfence.protocol.wire.BlobReference;
 import io.shardfence.protocol.wire.PartSummary;
 import io.shardfence.protocol.wire.PendingBackup;
+import io.shardfence.protocol.wire.PruneSpec;
+import io.shardfence.protocol.wire.PruneSummary;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -17,9 +21,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +72,27 @@ public final class Catalog {
     /** Returns the id of the backup that wrote {@code layer}. */
     public static String getBackupId(BlobReference layer) {
         return checkId(layer.getFile().split("/", -1)[1]);
+    }
+
+    public static BackupSummary summarizeBackup(BackupManifest manifest) {
+        BackupSummary.Builder summary = BackupSummary.newBuilder()
+                .setBackup(manifest.getBackupId())
+                .setTimeUs(manifest.getTimeUs())
+                .setMapVersion(manifest.getMapVersion())
+                .setIncremental(manifest.getLayersCount() > 1)
+                .setUploadedRowCount(manifest.getUploadedRowCount())
+                .setAddedByteCount(manifest.getAddedByteCount())
+                .setTotalByteCount(manifest.getTotalByteCount())
+                .addAllUnconfirmedShards(manifest.getUnconfirmedShardsList());
+        return (manifest.getHistoryId() == 0
+                        ? summary
+                        : summary.setHistoryId(Histories.formatId(manifest.getHistoryId())))
+                .build();
+    }
+
+    /** Returns when the backup began, to the second. It needs no intact manifest. */
+    static Instant getBeginTime(String backupId) {
+        return TIME_FORMAT.parse(checkId(backupId).split("-", -1)[1], Instant::from);
     }
 
     /** Returns the finished backups, oldest first. */
@@ -200,27 +227,33 @@ public final class Catalog {
         return repository.findAvailableRecord(getSummaryFile(backupId, shard), PartSummary.parser());
     }
 
-    /** Returns whether the upload of {@code shard} is complete. Unlike {@link #findPart}, it fails if that is unknown. */
-    public boolean hasPart(String backupId, int shard) throws IOException {
-        return repository
-                .findRecord(getSummaryFile(backupId, shard), PartSummary.parser())
-                .isPresent();
+    /** Returns the summary of each shard's upload, all of which must be complete. */
+    List<PartSummary> readParts(String backupId, int shardCount) throws IOException, InterruptedException {
+        PartSummary[] parts = new PartSummary[shardCount];
+        ParallelTasks.runTasks(
+                IntStream.range(0, shardCount).boxed().toList(),
+                shard -> parts[shard] = repository
+                        .findRecord(getSummaryFile(backupId, shard), PartSummary.parser())
+                        .orElseThrow(() -> Repository.createDamage(getSummaryFile(backupId, shard), "is missing")));
+        return List.of(parts);
     }
 
     /** Writes the backup's layer, and checks all the files that it needs. Every shard must have uploaded its part. */
     public BackupManifest createManifest(PendingBackup pending) throws IOException, InterruptedException {
+        return createManifest(pending, readParts(pending.getManifest().getBackupId(), pending.getCutsCount()));
+    }
+
+    BackupManifest createManifest(PendingBackup pending, List<PartSummary> uploadedParts)
+            throws IOException, InterruptedException {
         String id = pending.getManifest().getBackupId();
-        PartSummary[] parts = new PartSummary[pending.getCutsCount()];
-        ParallelTasks.runTasks(
-                pending.getCutsList(),
-                cut -> parts[cut.getShard()] = repository
-                        .findRecord(getSummaryFile(id, cut.getShard()), PartSummary.parser())
-                        .orElseThrow(() -> Repository.createDamage(getSummaryFile(id, cut.getShard()), "is missing"))
-                        .toBuilder()
-                        // The shard's own indexes may predate a split.
+        PartSummary[] parts = pending.getCutsList().stream()
+                // The shard's own indexes may predate a split.
+                .map(cut -> uploadedParts.get(cut.getShard()).toBuilder()
+                        .clearCut()
                         .clearChunks()
                         .addAllChunks(cut.getChunksList())
-                        .build());
+                        .build())
+                .toArray(PartSummary[]::new);
         BlobReference layer = repository.writeRecord(
                 FileBuffer.createUniqueName(getDataDirectory(id) + "/layer"),
                 BackupLayer.newBuilder().addAllParts(List.of(parts)).build());
@@ -232,14 +265,21 @@ public final class Catalog {
                 .setAddedByteCount(byteCount)
                 .setUploadedRowCount(
                         Stream.of(parts).mapToLong(PartSummary::getRowCount).sum());
+        Set<Integer> unconfirmedShards = new TreeSet<>();
+        IntStream.range(0, parts.length)
+                .filter(shard -> parts[shard].getUnconfirmed())
+                .forEach(unconfirmedShards::add);
         if (Stream.of(parts).anyMatch(PartSummary::getIncremental)) {
+            unconfirmedShards.addAll(manifest.getUnconfirmedShardsList());
             manifest.addAllLayers(SplitLayers.refineLayers(repository, pending.getManifest()))
                     .setTotalByteCount(manifest.getTotalByteCount() + byteCount);
         } else {
             manifest.setTotalByteCount(byteCount);
         }
         FileCheck.checkLayers(repository, manifest.getLayersList());
-        return manifest.build();
+        return manifest.clearUnconfirmedShards()
+                .addAllUnconfirmedShards(unconfirmedShards)
+                .build();
     }
 
     /** Makes the backup visible. It can be repeated. */
@@ -273,6 +313,12 @@ public final class Catalog {
         }
     }
 
+    /** Deletes the record of a backup that is not to be published, and leaves its files to a prune. */
+    void retirePending(String backupId) throws IOException {
+        discardedIds.add(checkId(backupId));
+        deletePending(backupId);
+    }
+
     public void deletePending(String backupId) throws IOException {
         repository.store.deleteFile(PENDING_DIRECTORY + "/" + checkId(backupId));
     }
@@ -284,19 +330,13 @@ public final class Catalog {
         deletePending(backupId);
     }
 
-    /** Returns whether {@link #discardPending} was called for {@code backupId}, whose owner can have written its record again. */
-    public boolean isDiscarded(String backupId) {
-        return discardedIds.contains(backupId);
-    }
-
-    /**
-     * Deletes the backups that are neither pinned nor among the newest {@code keepCount} of their history, those in {@code
-     * forcedIds} with their pins, and the files that nothing needs. It deletes nothing if a backup to keep lacks a file, or if
-     * that could delete the last intact backup of a history.
-     */
-    public PruneResult pruneBackups(int keepCount, List<String> forcedIds) throws IOException, InterruptedException {
-        forcedIds.forEach(Catalog::checkId);
-        return new Pruner(repository, this).pruneBackups(keepCount, forcedIds);
+    /** Plans and executes a prune that keeps the newest {@code keepCount} backups of each history. See {@link Pruner#planPrune}. */
+    PruneSummary pruneBackups(int keepCount, List<String> forcedIds) throws IOException, InterruptedException {
+        Pruner pruner = new Pruner(repository, this);
+        return pruner.executePlan(pruner.planPrune(PruneSpec.newBuilder()
+                .setKeep(keepCount)
+                .addAllDelete(forcedIds)
+                .build()));
     }
 
     void deleteManifest(String backupId) throws IOException {

@@ -1,59 +1,107 @@
 package io.shardfence.backup.repository;
 
 import io.shardfence.api.backup.ParallelTasks;
+import io.shardfence.api.backup.RowCounter;
 import io.shardfence.protocol.wire.BackupLayer;
 import io.shardfence.protocol.wire.BackupPart;
 import io.shardfence.protocol.wire.BackupRun;
 import io.shardfence.protocol.wire.BlobReference;
 import io.shardfence.protocol.wire.BlobSpan;
 import io.shardfence.protocol.wire.BlockIndex;
+import io.shardfence.protocol.wire.PartSummary;
 import io.shardfence.protocol.wire.RowList;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 
 /** Checks the files of some layers. */
 public final class FileCheck {
+    private static final int READ_BYTES = 8 << 20;
+
     private FileCheck() {}
 
     /** Throws an {@link io.shardfence.api.admin.AdminException} that names a missing or truncated file. Reads no rows. */
     public static void checkLayers(Repository repository, List<BlobReference> layers)
             throws IOException, InterruptedException {
         for (BlobReference layer : layers) {
-            ParallelTasks.runTasks(
-                    repository.readBlob(layer, BackupLayer.parser()).getPartsList(), summary -> {
-                        checkPart(repository, summary.getPart());
-                        return summary;
-                    });
+            checkParts(repository, listParts(repository, List.of(layer)));
         }
     }
 
-    /** Reads every block of {@code layer}, and throws an {@link io.shardfence.api.admin.AdminException} that names a damaged file. */
-    static void checkBlocks(Repository repository, BlobReference layer) throws IOException, InterruptedException {
-        List<BlobSpan> files = ParallelTasks.runTasks(
-                        repository.readBlob(layer, BackupLayer.parser()).getPartsList(),
-                        summary -> repository.readBlob(summary.getPart(), BackupPart.parser()))
-                .stream()
-                .flatMap(part -> part.getRunsList().stream())
-                .flatMap(run -> run.getFilesList().stream())
-                .toList();
-        ParallelTasks.runTasks(files, file -> {
-            for (BlobSpan block :
-                    repository.readBlob(file.getBlob(), BlockIndex.parser()).getBlocksList()) {
-                repository.readBlob(
-                        block.getBlob().toBuilder()
-                                .setFile(file.getBlob().getFile())
-                                .build(),
-                        RowList.parser());
+    /** Each part has only the first of its chunk ranges, because those of all layers can take gigabytes. */
+    static List<PartSummary> listParts(Repository repository, List<BlobReference> layers) throws IOException {
+        List<PartSummary> parts = new ArrayList<>();
+        for (BlobReference layer : layers) {
+            for (PartSummary part :
+                    repository.readBlob(layer, BackupLayer.parser()).getPartsList()) {
+                parts.add(part.toBuilder()
+                        .clearChunks()
+                        .addAllChunks(part.getChunksList().subList(0, Math.min(1, part.getChunksCount())))
+                        .build());
             }
-            return file;
+        }
+        return parts;
+    }
+
+    static void checkParts(Repository repository, List<PartSummary> parts) throws IOException, InterruptedException {
+        ParallelTasks.runTasks(parts, summary -> {
+            checkPart(repository, summary.getPart());
+            return summary;
         });
+    }
+
+    /** As {@link #readPart}, for several parts at a time. */
+    static void checkBlocks(Repository repository, List<PartSummary> parts) throws IOException, InterruptedException {
+        ParallelTasks.runTasks(parts, part -> {
+            readPart(repository, part, new RowCounter());
+            return part;
+        });
+    }
+
+    /** Reads every block of a part, and throws an {@link io.shardfence.api.admin.AdminException} that names a damaged file. */
+    static void readPart(Repository repository, PartSummary summary, RowCounter counter)
+            throws IOException, InterruptedException {
+        for (BackupRun run :
+                repository.readBlob(summary.getPart(), BackupPart.parser()).getRunsList()) {
+            for (BlobSpan file : run.getFilesList()) {
+                readFile(repository, file.getBlob(), counter);
+            }
+        }
+    }
+
+    /** A request to S3 costs as much time as a megabyte, so consecutive blocks share one. */
+    private static void readFile(Repository repository, BlobReference index, RowCounter counter)
+            throws IOException, InterruptedException {
+        BlobReader blobs = repository.getBlobReader();
+        byte[] window = {};
+        long windowOffset = 0;
+        for (BlobSpan span : blobs.readBlob(index, BlockIndex.parser()).getBlocksList()) {
+            BlobReference block =
+                    span.getBlob().toBuilder().setFile(index.getFile()).build();
+            if (Thread.interrupted()) {
+                throw new InterruptedException();
+            } else if (block.getOffset() < windowOffset
+                    || block.getOffset() + block.getLength() > windowOffset + window.length) {
+                windowOffset = block.getOffset();
+                window = blobs.readBytes(index.getFile(), windowOffset, (int)
+                        Math.max(block.getLength(), Math.min(READ_BYTES, index.getOffset() - windowOffset)));
+            }
+            int start = (int) (block.getOffset() - windowOffset);
+            blobs.decodeBlob(block, Arrays.copyOfRange(window, start, start + block.getLength()), RowList.parser())
+                    .getRowsList()
+                    .forEach(row -> counter.acceptRow(row.getKey(), row.getValue()));
+        }
+    }
+
+    static String getDirectory(BlobReference reference) {
+        return reference.getFile().substring(0, reference.getFile().lastIndexOf('/'));
     }
 
     private static void checkPart(Repository repository, BlobReference reference) throws IOException {
         BackupPart part = repository.readBlob(reference, BackupPart.parser());
-        Map<String, Long> sizes = repository.store.listAvailableFiles(
-                reference.getFile().substring(0, reference.getFile().lastIndexOf('/')));
+        Map<String, Long> sizes = repository.store.listAvailableFiles(getDirectory(reference));
         for (BackupRun run : part.getRunsList()) {
             for (BlobSpan file : run.getFilesList()) {
                 Long size = sizes.get(file.getBlob().getFile());

@@ -95,6 +95,7 @@ public final class PartWriter {
             while (request != null) {
                 CutPage page = Failures.awaitResult(request, "read the cut");
                 RowCursor next = page.next();
+                part.setUnconfirmed(part.getUnconfirmed() || page.unconfirmed());
                 request = next == null ? null : requestPage(run, next);
                 for (Row row : page.rows().get()) {
                     checkRow(row);
@@ -216,6 +217,8 @@ public final class PartWriter {
                         .setPart(reference)
                         .addAllChunks(source.cut().getChunksList())
                         .setIncremental(part.getIncremental())
+                        .setUnconfirmed(part.getUnconfirmed())
+                        .setCut(source.cut().toBuilder().clearChunks())
                         .setRowCount(part.getRowCount())
                         .setStoredByteCount(dataByteCount + reference.getLength())
                         .build());

@@ -4,6 +4,10 @@ import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.backup.Failures;
 import io.shardfence.protocol.wire.BackupManifest;
 import io.shardfence.protocol.wire.BlobReference;
+import io.shardfence.protocol.wire.PinSummary;
+import io.shardfence.protocol.wire.PrunePlan;
+import io.shardfence.protocol.wire.PruneSpec;
+import io.shardfence.protocol.wire.PruneSummary;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,18 +17,25 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /** Deletes backups and files, but only what a complete view of the repository proves to be unneeded. */
-final class Pruner {
+public final class Pruner {
     private final Repository repository;
     private final Catalog catalog;
 
-    Pruner(Repository repository, Catalog catalog) {
+    public Pruner(Repository repository, Catalog catalog) {
         this.repository = repository;
         this.catalog = catalog;
     }
 
-    PruneResult pruneBackups(int keepCount, List<String> forcedIds) throws IOException, InterruptedException {
+    /**
+     * Selects for deletion the backups that are neither pinned nor retained in their history, and those in {@code spec.delete} with their
+     * pins. It changes nothing, and fails if a backup to keep lacks a file, or if the plan could delete the last intact backup of a history.
+     */
+    public PrunePlan planPrune(PruneSpec spec) throws IOException, InterruptedException {
+        List<String> forcedIds = spec.getDeleteList();
+        forcedIds.forEach(Catalog::checkId);
         Catalog.Listing before = catalog.listContents();
         List<RestorePin> pins = before.pins().stream()
                 .filter(pin -> !forcedIds.contains(pin.backupId()))
@@ -36,9 +47,9 @@ final class Pruner {
         for (int index = 0; index < histories.size(); index++) {
             List<String> ids = histories.get(index);
             if (index < histories.size() - 1) {
-                earlierHistoryIds.addAll(selectEarlierBackups(excludeIds(ids, forcedIds), keepCount, pinnedIds));
+                earlierHistoryIds.addAll(selectEarlierBackups(excludeIds(ids, forcedIds), spec, pinnedIds));
             } else {
-                newestIds.addAll(selectCurrentBackups(ids, keepCount, pinnedIds, forcedIds));
+                newestIds.addAll(selectCurrentBackups(ids, spec, pinnedIds));
             }
         }
         newestIds.addAll(earlierHistoryIds);
@@ -50,8 +61,29 @@ final class Pruner {
                 excludePins(pins, earlierHistoryIds),
                 before.dataIds());
         neededIds.addAll(listProtectedNeeds(earlierHistoryIds, before.dataIds()));
+        return PrunePlan.newBuilder()
+                .addAllDeletedIds(prunedIds)
+                .addAllKeptIds(keptIds)
+                .addAllUnpinnedIds(forcedIds)
+                .addAllSelectedIds(newestIds)
+                .addAllEarlierHistoryIds(earlierHistoryIds)
+                .addAllNeededDataIds(new TreeSet<>(neededIds))
+                .build();
+    }
+
+    /** Deletes the backups of {@code plan}, and then the files that nothing needs. It can be interrupted and repeated. */
+    public PruneSummary executePlan(PrunePlan plan) throws IOException {
+        List<String> prunedIds = plan.getDeletedIdsList();
+        List<String> keptIds = plan.getKeptIdsList();
+        List<String> earlierHistoryIds = plan.getEarlierHistoryIdsList();
+        Set<String> neededIds = new HashSet<>(plan.getNeededDataIdsList());
+        Catalog.Listing before = catalog.listContents();
+        // The plan's proof holds only while the backups that it keeps exist.
+        if (!before.backupIds().containsAll(keptIds)) {
+            throw createConcurrentPruneFailure(keptIds, before);
+        }
         for (RestorePin pin : before.pins()) {
-            if (!pins.contains(pin)) {
+            if (plan.getUnpinnedIdsList().contains(pin.backupId())) {
                 pin.deleteFile(repository);
             }
         }
@@ -62,8 +94,7 @@ final class Pruner {
         Catalog.Listing after = catalog.listContents();
         if (!after.backupIds().containsAll(keptIds)
                 || after.backupIds().stream().anyMatch(prunedIds::contains)) {
-            throw Failures.createRetryable("the backups should now be " + keptIds + ", but are " + after.backupIds()
-                    + "; is another prune running?");
+            throw createConcurrentPruneFailure(keptIds, after);
         }
         neededIds.addAll(listNeeds(
                 after.pendingIds(),
@@ -76,22 +107,32 @@ final class Pruner {
             }
         }
         new BackupHistories(repository).deleteUnneededStarts(after);
-        return new PruneResult(
-                prunedIds,
-                earlierHistoryIds,
-                after.pins().stream()
-                        .filter(pin -> !newestIds.contains(pin.backupId()))
-                        .toList());
+        return PruneSummary.newBuilder()
+                .addAllDeleted(prunedIds)
+                .addAllKept(after.backupIds())
+                .addAllEarlierHistoryBackups(earlierHistoryIds)
+                .addAllRestorePins(excludePins(after.pins(), plan.getSelectedIdsList()).stream()
+                        .map(pin -> PinSummary.newBuilder()
+                                .setBackup(pin.backupId())
+                                .setClusterId(pin.clusterId())
+                                .build())
+                        .toList())
+                .build();
+    }
+
+    private static AdminException createConcurrentPruneFailure(List<String> keptIds, Catalog.Listing listing) {
+        return Failures.createRetryable("the backups should now be " + keptIds + ", but are " + listing.backupIds()
+                + "; is another prune running?");
     }
 
     /** Returns the backups to keep of the newest history, {@code ids}, once they are proved to replace the others. */
-    private List<String> selectCurrentBackups(
-            List<String> ids, int keepCount, List<String> pinnedIds, List<String> forcedIds)
+    private List<String> selectCurrentBackups(List<String> ids, PruneSpec spec, List<String> pinnedIds)
             throws IOException, InterruptedException {
-        List<String> keptIds = selectNewestIds(ids, keepCount);
+        List<String> forcedIds = spec.getDeleteList();
+        List<String> keptIds = Retention.selectBackups(ids, spec);
         if (keptIds.stream().anyMatch(forcedIds::contains)) {
             throw new IllegalArgumentException(
-                    "--delete must name none of the backups that --keep " + keepCount + " keeps: " + keptIds);
+                    "--delete must name none of the backups that the --keep options keep: " + keptIds);
         }
         List<String> prunedIds = new ArrayList<>(excludeIds(excludeIds(ids, keptIds), pinnedIds));
         prunedIds.addAll(forcedIds);
@@ -100,9 +141,9 @@ final class Pruner {
     }
 
     /** As {@link #selectCurrentBackups}, for an earlier history. Its files are checked only if it loses a backup. */
-    private List<String> selectEarlierBackups(List<String> ids, int keepCount, List<String> pinnedIds)
+    private List<String> selectEarlierBackups(List<String> ids, PruneSpec spec, List<String> pinnedIds)
             throws IOException, InterruptedException {
-        List<String> keptIds = selectNewestIds(ids, keepCount);
+        List<String> keptIds = Retention.selectBackups(ids, spec);
         List<String> prunedIds = excludeIds(excludeIds(ids, keptIds), pinnedIds);
         try {
             if (!prunedIds.isEmpty()) {
@@ -125,10 +166,6 @@ final class Pruner {
                         .distinct()
                         .toList());
         requireIntactSuccessor(prunedIds, kept);
-    }
-
-    private static List<String> selectNewestIds(List<String> ids, int count) {
-        return ids.subList(Math.max(0, ids.size() - count), ids.size());
     }
 
     private static List<String> excludeIds(List<String> ids, List<String> excludedIds) {
@@ -158,7 +195,7 @@ final class Pruner {
 
     /**
      * Fails unless some kept backup is intact whenever a pruned one is. Damage in a layer that all pruned backups share
-     * would have ruined them too, so only the other layers are read.
+     * would have ruined them too, so only the other layers count. Of those it reads the parts without a verification record.
      */
     private void requireIntactSuccessor(List<String> prunedIds, List<BackupManifest> kept)
             throws IOException, InterruptedException {
@@ -174,6 +211,15 @@ final class Pruner {
         if (prunedDataIds.isEmpty()) {
             return;
         }
+        Predicate<BlobReference> isUnshared =
+                layer -> !prunedDataIds.stream().allMatch(dataIds -> dataIds.contains(Catalog.getBackupId(layer)));
+        // `verify --new` keeps the records of the newest backup current, but not those of an older full one.
+        if (!kept.isEmpty()
+                && areVerified(kept.get(kept.size() - 1).getLayersList().stream()
+                        .filter(isUnshared)
+                        .toList())) {
+            return;
+        }
         Map<BlobReference, Optional<String>> damageByLayer = new HashMap<>();
         Set<String> damages = new TreeSet<>();
         for (BackupManifest manifest : kept) {
@@ -181,7 +227,7 @@ final class Pruner {
             // Oldest first, so that known damage is met before a new layer is read.
             for (int index = manifest.getLayersCount() - 1; index >= 0 && damage.isEmpty(); index--) {
                 BlobReference layer = manifest.getLayers(index);
-                if (!prunedDataIds.stream().allMatch(dataIds -> dataIds.contains(Catalog.getBackupId(layer)))) {
+                if (isUnshared.test(layer)) {
                     damage = damageByLayer.containsKey(layer) ? damageByLayer.get(layer) : findDamage(layer);
                     damageByLayer.put(layer, damage);
                 }
@@ -195,9 +241,18 @@ final class Pruner {
                 + String.join("; ", damages) + "; run `shardfence backup --full`");
     }
 
+    private boolean areVerified(List<BlobReference> layers) throws IOException, InterruptedException {
+        return new VerificationRecords(repository)
+                .listUnverified(FileCheck.listParts(repository, layers))
+                .isEmpty();
+    }
+
     private Optional<String> findDamage(BlobReference layer) throws IOException, InterruptedException {
         try {
-            FileCheck.checkBlocks(repository, layer);
+            FileCheck.checkBlocks(
+                    repository,
+                    new VerificationRecords(repository)
+                            .listUnverified(FileCheck.listParts(repository, List.of(layer))));
             return Optional.empty();
         } catch (AdminException e) {
             return Optional.of(e.getOutcome().getReason());

@@ -185,7 +185,8 @@ public final class Repository implements AutoCloseable {
         return access;
     }
 
-    private static RepositoryAccess bindAccess(RepositoryAccess access, String id) {
+    /** Replaces the user's key in {@code access} by the one that is derived for the repository {@code id}. */
+    public static RepositoryAccess bindAccess(RepositoryAccess access, String id) {
         return access.toBuilder()
                 .setRepositoryId(id)
                 .setKey(

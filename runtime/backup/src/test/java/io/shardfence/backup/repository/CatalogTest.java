@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.shardfence.backup.store.ObjectStore;
 import io.shardfence.protocol.wire.BackupManifest;
 import io.shardfence.protocol.wire.PendingBackup;
+import io.shardfence.protocol.wire.PinSummary;
+import io.shardfence.protocol.wire.PruneSummary;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
@@ -48,7 +50,7 @@ class CatalogTest {
         }
 
         String fullId = backups.addBackup(true);
-        assertThat(catalog.pruneBackups(2, List.of()).deletedIds()).hasSize(4);
+        assertThat(catalog.pruneBackups(2, List.of()).getDeletedList()).hasSize(4);
         backups.expectRows(fullId, List.of(fullId));
     }
 
@@ -73,7 +75,7 @@ class CatalogTest {
                 .hasMessageContaining("no backup to keep is intact");
 
         backups.addBackup(true);
-        assertThat(catalog.pruneBackups(1, List.of()).deletedIds()).contains(intactId);
+        assertThat(catalog.pruneBackups(1, List.of()).getDeletedList()).contains(intactId);
     }
 
     @Test
@@ -95,12 +97,13 @@ class CatalogTest {
         List<String> lostIds = List.of(backups.addBackup(true), backups.addBackup(false));
         List<String> newIds = List.of(beginHistory(), backups.addBackup(true));
 
-        assertThat(catalog.pruneBackups(1, List.of()).deletedIds()).containsExactly(lostIds.get(0), newIds.get(0));
-        assertThat(catalog.pruneBackups(1, List.of()).earlierHistoryIds()).containsExactly(lostIds.get(1));
+        assertThat(catalog.pruneBackups(1, List.of()).getDeletedList()).containsExactly(lostIds.get(0), newIds.get(0));
+        assertThat(catalog.pruneBackups(1, List.of()).getEarlierHistoryBackupsList())
+                .containsExactly(lostIds.get(1));
         backups.expectRows(lostIds.get(1), lostIds);
 
         assertThatThrownBy(() -> catalog.pruneBackups(1, newIds)).isInstanceOf(IllegalArgumentException.class);
-        assertThat(catalog.pruneBackups(1, lostIds).deletedIds()).containsExactly(lostIds.get(1));
+        assertThat(catalog.pruneBackups(1, lostIds).getDeletedList()).containsExactly(lostIds.get(1));
         assertThat(directory.resolve("data").toFile().list()).containsExactly(newIds.get(1));
         assertThat(directory.resolve("histories")).isEmptyDirectory();
     }
@@ -112,7 +115,7 @@ class CatalogTest {
         String supersededId = beginHistory();
         backups.addBackup(true);
 
-        assertThat(catalog.pruneBackups(1, List.of()).deletedIds()).containsExactly(supersededId);
+        assertThat(catalog.pruneBackups(1, List.of()).getDeletedList()).containsExactly(supersededId);
         backups.expectRows(intactId, List.of(intactId));
     }
 
@@ -124,7 +127,7 @@ class CatalogTest {
         String supersededId = beginHistory();
         String newestId = backups.addBackup(true);
 
-        assertThat(catalog.pruneBackups(1, List.of()).deletedIds()).containsExactly(supersededId);
+        assertThat(catalog.pruneBackups(1, List.of()).getDeletedList()).containsExactly(supersededId);
         assertThat(directory.resolve("data").toFile().list())
                 .containsExactlyInAnyOrder(earlierIds.get(0), earlierIds.get(1), newestId);
     }
@@ -143,7 +146,7 @@ class CatalogTest {
         String supersededId = beginHistory();
         backups.addBackup(true);
 
-        assertThat(catalog.pruneBackups(1, List.of()).deletedIds()).containsExactly(supersededId);
+        assertThat(catalog.pruneBackups(1, List.of()).getDeletedList()).containsExactly(supersededId);
         backups.expectRows(pinnedId, List.of(pinnedId));
     }
 
@@ -163,10 +166,10 @@ class CatalogTest {
         }
         flipBit(damagedFile);
 
-        PruneResult result = catalog.pruneBackups(1, List.of());
+        PruneSummary result = catalog.pruneBackups(1, List.of());
 
-        assertThat(result.deletedIds()).containsExactly(ids.get(0), supersededId);
-        assertThat(result.pins()).containsExactly(pin);
+        assertThat(result.getDeletedList()).containsExactly(ids.get(0), supersededId);
+        assertThat(result.getRestorePinsList()).map(PinSummary::getBackup).containsExactly(pin.backupId());
         assertThat(directory.resolve("data").toFile().list())
                 .containsExactlyInAnyOrder(ids.get(0), ids.get(1), newestId);
         FileCheck.checkLayers(backups.repository, manifest.getLayersList());
@@ -183,10 +186,13 @@ class CatalogTest {
                 .isTrue();
         String newestId = backups.addBackup(true);
 
-        assertThat(catalog.pruneBackups(1, List.of()).pins()).containsExactly(pin);
+        assertThat(catalog.pruneBackups(1, List.of()).getRestorePinsList())
+                .map(PinSummary::getBackup)
+                .containsExactly(pin.backupId());
         backups.expectRows(pin.backupId(), ids);
 
-        assertThat(catalog.pruneBackups(1, List.of(pin.backupId())).pins()).isEmpty();
+        assertThat(catalog.pruneBackups(1, List.of(pin.backupId())).getRestorePinsList())
+                .isEmpty();
         assertThat(directory.resolve("data").toFile().list()).containsExactly(newestId);
     }
 

@@ -44,7 +44,7 @@ class DamagedRowTest {
             assertThatThrownBy(
                             () -> new PartWriter(repository, id, source, Integer.MAX_VALUE).writePart(progress -> {}))
                     .hasMessageContaining("no longer matches its checksum");
-            assertThat(catalog.hasPart(id, 0)).isFalse();
+            assertThat(catalog.findPart(id, 0)).isEmpty();
         }
     }
 

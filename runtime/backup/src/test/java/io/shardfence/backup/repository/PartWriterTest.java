@@ -40,7 +40,7 @@ class PartWriterTest {
                                 new PartWriter(repository, id, source, Integer.MAX_VALUE).writePart(progress -> {}))
                         .isInstanceOf(IOException.class)
                         .hasMessageContaining("stored at another position");
-                assertThat(catalog.hasPart(id, 0)).isFalse();
+                assertThat(catalog.findPart(id, 0)).isEmpty();
             }
         }
     }

@@ -85,7 +85,7 @@ class RepositoryFaultTest {
         List<String> deletedIds = List.of();
         try {
             addedId = faulty.addBackup(false);
-            deletedIds = faulty.catalog.pruneBackups(2, List.of()).deletedIds();
+            deletedIds = faulty.catalog.pruneBackups(2, List.of()).getDeletedList();
             faulty.expectRows(null, append(keptChain, addedId));
             assertThat(deletedIds).hasSize(3);
         } catch (IOException e) {

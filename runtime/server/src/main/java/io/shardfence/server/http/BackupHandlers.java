@@ -37,6 +37,7 @@ final class BackupHandlers {
     private final ClusterFile clusterFile;
     private final Path dataDirectory;
     private final Executor executor;
+    private final CommandRunner commandRunner;
     private final BackupOperationLog log;
     /** Oldest first. Only the event loop uses it. */
     private final Map<String, Task> tasksById = new LinkedHashMap<>();
@@ -53,7 +54,13 @@ final class BackupHandlers {
         }
     }
 
-    BackupHandlers(ClusterFile clusterFile, Path dataDirectory, Executor executor, BackupOperationLog log) {
+    BackupHandlers(
+            ClusterFile clusterFile,
+            Path dataDirectory,
+            Executor executor,
+            CommandRunner commandRunner,
+            BackupOperationLog log) {
+        this.commandRunner = commandRunner;
         this.clusterFile = clusterFile;
         this.dataDirectory = dataDirectory;
         this.executor = executor;
@@ -131,18 +138,23 @@ final class BackupHandlers {
                     () -> process.runCommand(
                             clusterFile,
                             dataDirectory,
+                            commandRunner,
                             () -> log.checkOwnMembership().get()),
                     executor);
         };
+        Supplier<CompletableFuture<Response>> loggedRunner =
+                () -> process.operation().isJob()
+                        ? log.runUntilRecorded(record, caller, runner)
+                        : log.runOnce(record, caller, runner);
         String nodeError = process.nodeError();
         return new Task(
                 record,
                 hasStarted,
                 nodeError == null
-                        ? log.runOnce(record, caller, runner)
+                        ? loggedRunner.get()
                         : log.isRecorded(record)
                                 .thenCompose(isRecorded -> isRecorded
-                                        ? log.runOnce(record, caller, runner)
+                                        ? loggedRunner.get()
                                         : completedFuture(Response.createError(OUTCOME_STATUS_INVALID, nodeError))));
     }
 

@@ -23,11 +23,14 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 
 /** Runs each backup operation at most once in the cluster, by recording its id and its response at the coordinators. */
 final class BackupOperationLog {
     /** A command may have 256 KiB. */
     private static final int MAX_RECORDED_BODY_BYTES = 192 << 10;
+
+    private static final Pattern SHORT_ID = Pattern.compile("[A-Za-z0-9._:-]{1,100}");
 
     private final int nodeId;
     private final Executor eventLoop;
@@ -74,15 +77,52 @@ final class BackupOperationLog {
      */
     CompletableFuture<Response> runOnce(
             BeginBackupOperationRecord operation, String caller, Supplier<CompletableFuture<Response>> runner) {
-        Command begin = Command.newBuilder()
+        Command begin = createBegin(operation, caller);
+        // The coordinators may record the command even if this process ends before their reply.
+        return recovery.thenCompose(unused -> outbox.saveCommand(begin))
+                .thenComposeAsync(unused -> beginOperation(begin, runner), eventLoop);
+    }
+
+    /** As {@link #runOnce}, for a command that is safe to repeat: every node that finds no recorded response runs it, and the first one counts. */
+    CompletableFuture<Response> runUntilRecorded(
+            BeginBackupOperationRecord operation, String caller, Supplier<CompletableFuture<Response>> runner) {
+        Command begin = createBegin(operation, caller);
+        Command end = createEmptyEnd(begin);
+        Supplier<CompletableFuture<Response>> recordingRunner =
+                () -> runner.get().thenCompose(response -> recordResponse(end, response));
+        return sendCommand(begin)
+                .thenCompose(reply -> Outcomes.getOutcome(reply).getStatus() == OutcomeStatus.OUTCOME_STATUS_OK
+                        ? findRecordedResponse(end, recordingRunner)
+                        : CompletableFuture.completedFuture(createRefusal(Outcomes.getOutcome(reply))));
+    }
+
+    /** The ids of these routes are separate from those of commands, and may be longer. */
+    static String getJobId(String operationId) {
+        return SHORT_ID.matcher(operationId).matches() ? "http-" + operationId : "http+" + computeDigest(operationId);
+    }
+
+    private Command createBegin(BeginBackupOperationRecord operation, String caller) {
+        return Command.newBuilder()
                 .setId(getCommandId(operation))
                 .setCaller(caller)
                 .setInvocation(ThreadLocalRandom.current().nextLong())
                 .setBeginBackupOperation(operation.toBuilder().setNodeId(nodeId))
                 .build();
-        // The coordinators may record the command even if this process ends before their reply.
-        return recovery.thenCompose(unused -> outbox.saveCommand(begin))
-                .thenComposeAsync(unused -> beginOperation(begin, runner), eventLoop);
+    }
+
+    private static Command createEmptyEnd(Command begin) {
+        return Command.newBuilder()
+                .setId(begin.getId() + "-end")
+                .setCaller(begin.getCaller())
+                .build();
+    }
+
+    private static Response createRefusal(Outcome outcome) {
+        return Response.createError(
+                outcome.getStatus(),
+                outcome.getStatus() == OutcomeStatus.OUTCOME_STATUS_ID_CONFLICT
+                        ? BackupHandlers.ID_CONFLICT_REASON
+                        : outcome.getReason());
     }
 
     /** Completes with whether any node has begun an operation with the id of {@code operation}. */
@@ -104,19 +144,12 @@ final class BackupOperationLog {
     }
 
     private CompletableFuture<Response> beginOperation(Command begin, Supplier<CompletableFuture<Response>> runner) {
-        Command end = Command.newBuilder()
-                .setId(begin.getId() + "-end")
-                .setCaller(begin.getCaller())
-                .build();
+        Command end = createEmptyEnd(begin);
         return sendCommand(begin)
                 .thenCompose(reply -> {
                     Outcome outcome = Outcomes.getOutcome(reply);
                     if (outcome.getStatus() != OutcomeStatus.OUTCOME_STATUS_OK) {
-                        return CompletableFuture.completedFuture(Response.createError(
-                                outcome.getStatus(),
-                                outcome.getStatus() == OutcomeStatus.OUTCOME_STATUS_ID_CONFLICT
-                                        ? BackupHandlers.ID_CONFLICT_REASON
-                                        : outcome.getReason()));
+                        return CompletableFuture.completedFuture(createRefusal(outcome));
                     }
                     return reply.getCommand().getReplayed()
                             ? findResponse(end, outcome.getNodeId())
@@ -128,7 +161,8 @@ final class BackupOperationLog {
                 });
     }
 
-    private CompletableFuture<Response> findResponse(Command end, int runningNode) {
+    private CompletableFuture<Response> findRecordedResponse(
+            Command end, Supplier<CompletableFuture<Response>> fallback) {
         AdminRequest.Builder query = AdminRequest.newBuilder();
         query.getOutcomeBuilder().setId(end.getId());
         return outbox.sendUntilAnswered(query.build()).thenCompose(reply -> {
@@ -140,18 +174,24 @@ final class BackupOperationLog {
                         "application/json",
                         recorded.getBody().getBytes(UTF_8)));
             }
-            return mayBeRunningOn(runningNode).thenCompose(mayBeRunning -> {
-                if (mayBeRunning) {
-                    return CompletableFuture.completedFuture(Response.createError(
-                            OutcomeStatus.OUTCOME_STATUS_RETRYABLE,
-                            "the operation runs on the node with id " + runningNode
-                                    + ", or that node is down or has just left; send the same request again"));
-                }
-                // If a response is still on its way, the first one counts.
-                return sendCommand(createEnd(end, createInterruptedResponse()))
-                        .thenCompose(unused -> findResponse(end, runningNode));
-            });
+            return fallback.get();
         });
+    }
+
+    private CompletableFuture<Response> findResponse(Command end, int runningNode) {
+        return findRecordedResponse(
+                end,
+                () -> mayBeRunningOn(runningNode).thenCompose(mayBeRunning -> {
+                    if (mayBeRunning) {
+                        return CompletableFuture.completedFuture(Response.createError(
+                                OutcomeStatus.OUTCOME_STATUS_RETRYABLE,
+                                "the operation runs on the node with id " + runningNode
+                                        + ", or that node is down or has just left; send the same request again"));
+                    }
+                    // If a response is still on its way, the first one counts.
+                    return sendCommand(createEnd(end, createInterruptedResponse()))
+                            .thenCompose(unused -> findResponse(end, runningNode));
+                }));
     }
 
     /** Completes with whether the leader confirms that this node is a member. Any thread may call it. */

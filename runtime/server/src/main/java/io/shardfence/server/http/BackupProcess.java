@@ -14,6 +14,9 @@ import io.shardfence.protocol.wire.BackupOperationRequest;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.io.Writer;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -29,11 +32,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A backup command in a child process, so that its heap and its garbage collections cannot affect the node.
+ * The command of a backup route. One that moves rows runs in a child process, so that its heap and its garbage collections cannot affect
+ * the node. The others only submit and watch a job, on a thread of the node.
  *
  * @param nodeError why this node's environment cannot run the command, although another node's may
  */
 record BackupProcess(
+        BackupOperation operation,
         List<String> arguments,
         Optional<String> repository,
         @Nullable String nodeError) {
@@ -67,20 +72,28 @@ record BackupProcess(
                 case "id", "timeout_ms" -> {}
                 case "key" ->
                     arguments.add("--key-base64=" + Base64.getEncoder().encodeToString(value.getBytes(UTF_8)));
-                case "max_pause_ms" -> arguments.add("--max-pause=" + value + "ms");
+                case "max_pause_ms", "keep_within_ms", "every_ms" ->
+                    arguments.add("--" + name.replace("_ms", "").replace('_', '-') + "=" + value + "ms");
                 case "file" ->
                     arguments.add(
                             (operation == BackupOperation.EXPORT ? "--output=" : "") + resolveFile(directory, value));
                 default -> arguments.add("--" + name.replace('_', '-') + "=" + value);
             }
         }
+        if (operation.isJob()) {
+            arguments.add("--id=" + BackupOperationLog.getJobId(request.getId()));
+        }
         arguments.add("--json");
         return new BackupProcess(
-                arguments, Optional.of(request.getRepository()).filter(location -> !location.isEmpty()), nodeError);
+                operation,
+                arguments,
+                Optional.of(request.getRepository()).filter(location -> !location.isEmpty()),
+                nodeError);
     }
 
     /** Blocks until the command has exited. {@code membershipCheck} renews its {@link BackupLease}. */
-    Response runCommand(ClusterFile clusterFile, Path dataDirectory, Callable<Boolean> membershipCheck) {
+    Response runCommand(
+            ClusterFile clusterFile, Path dataDirectory, CommandRunner runner, Callable<Boolean> membershipCheck) {
         if (nodeError != null) {
             return Response.createError(OutcomeStatus.OUTCOME_STATUS_REJECTED, nodeError);
         }
@@ -89,6 +102,21 @@ record BackupProcess(
             return Response.createError(OutcomeStatus.OUTCOME_STATUS_REJECTED, refusal.get());
         }
         LOG.info("running {} for an HTTP request", new String(Json.formatBytes(arguments), UTF_8).strip());
+        return operation.movesRows()
+                ? runInChild(clusterFile, dataDirectory, membershipCheck)
+                : runInNode(clusterFile, runner);
+    }
+
+    private Response runInNode(ClusterFile clusterFile, CommandRunner runner) {
+        List<String> command = new ArrayList<>(arguments);
+        command.add("--cluster=" + clusterFile.path());
+        StringWriter output = new StringWriter();
+        // The job has the notices, and the output has any error.
+        int exitCode = runner.runCommand(command, new PrintWriter(output), new PrintWriter(Writer.nullWriter()));
+        return createResponse(exitCode, output.toString().getBytes(UTF_8));
+    }
+
+    private Response runInChild(ClusterFile clusterFile, Path dataDirectory, Callable<Boolean> membershipCheck) {
         List<String> command = new ArrayList<>(List.of(
                 System.getProperty("java.home") + "/bin/java",
                 "-Xlog:disable",

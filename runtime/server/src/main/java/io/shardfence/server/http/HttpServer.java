@@ -39,7 +39,7 @@ public final class HttpServer implements Listener {
     }
 
     /** Opens the node's HTTP port. It blocks, so it must not run on the event loop. */
-    public static Listener start(NodeContext context) {
+    public static Listener start(NodeContext context, CommandRunner commandRunner) {
         HttpConnections limits = new HttpConnections(
                 context.runtime().getMemoryBudget(),
                 context.runtime().getEnvironment().scheduler()::getNowMs,
@@ -71,8 +71,8 @@ public final class HttpServer implements Listener {
         routes.addAll(new AdminHandlers(context.client(), nodeHandlers::getWaitingGroups, gates).createRoutes());
         routes.add(new ShardChunksHandler(context.client(), gates.large()).createRoute());
         routes.addAll(nodeHandlers.createRoutes());
-        routes.addAll(
-                new BackupHandlers(context.clusterFile(), dataDirectory, backupExecutor, backupLog).createRoutes());
+        routes.addAll(new BackupHandlers(context.clusterFile(), dataDirectory, backupExecutor, commandRunner, backupLog)
+                .createRoutes());
         routes.add(new MetricsHandler(context, gates.small()).createRoute());
         routes.addAll(StaticHandlers.createRoutes(gates.small()));
         RequestGuard guard = new RequestGuard(

@@ -3,6 +3,7 @@ package io.shardfence.server.metrics;
 import io.shardfence.httpapi.ProtoTrees;
 import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.Restores;
+import io.shardfence.protocol.wire.BackupScheduleState;
 import io.shardfence.protocol.wire.Forecast;
 import io.shardfence.protocol.wire.Hold;
 import io.shardfence.protocol.wire.Job;
@@ -36,6 +37,7 @@ public final class ClusterMetrics {
                 "backup_age_seconds",
                 "Time since the cut of the last backup that finished, or since 1970 if none has.",
                 Math.max(0, status.getTimeUs() - status.getLastBackup().getTimeUs()) / 1e6);
+        addScheduleMetrics(metrics, status);
         addScrubMetrics(metrics, status.getScrub(), status.getTimeUs());
         metrics.addGauge(
                 "clock_offset_seconds",
@@ -147,5 +149,23 @@ public final class ClusterMetrics {
                 spareCount,
                 "group",
                 Groups.formatName(group));
+    }
+
+    private static void addScheduleMetrics(MetricSet metrics, StatusReply status) {
+        BackupScheduleState record = status.getBackupSchedule();
+        long cutTimeUs = record.getCutTimeUs() != 0 ? record.getCutTimeUs() : record.getSetTimeUs();
+        metrics.addGauge(
+                "backup_schedule_overdue_seconds",
+                "By how much the newest scheduled backup's cut is older than the schedule allows, or 0.",
+                status.hasBackupSchedule()
+                        ? Math.max(
+                                0,
+                                (status.getTimeUs() - cutTimeUs) / 1e6
+                                        - record.getSchedule().getEveryMs() / 1e3)
+                        : 0);
+        metrics.addGauge(
+                "backup_schedule_problems",
+                "A suspension of the backup schedule, and the kinds of its jobs that last failed.",
+                record.getProblemsCount());
     }
 }

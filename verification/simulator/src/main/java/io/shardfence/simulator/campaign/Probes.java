@@ -10,6 +10,7 @@ import io.shardfence.simulator.fault.FaultKind;
 import io.shardfence.simulator.invariant.MembershipInvariant;
 import io.shardfence.simulator.workload.BackupWorkload;
 import io.shardfence.simulator.workload.OperatorAction;
+import io.shardfence.simulator.workload.RepositoryJobWorkload;
 import io.shardfence.simulator.workload.ResendingClient;
 import io.shardfence.simulator.workload.RestoreProbe;
 import io.shardfence.transfer.TransferProbe;
@@ -33,6 +34,7 @@ final class Probes {
                         OperatorAction.values(),
                         RestoreProbe.values(),
                         BackupWorkload.Probe.values(),
+                        RepositoryJobWorkload.Probe.values(),
                         Trigger.values(),
                         ResendingClient.Probe.values(),
                         MembershipInvariant.Probe.values())

@@ -43,6 +43,7 @@ public final class SimulatedNode {
     private FakeProcess process;
     private @Nullable CoordinatorNode coordinator;
     private @Nullable ServerNode server;
+    private @Nullable BackupWorkers backupWorkers;
     private @Nullable FakeStateStore stateStore;
     private long wallClockOffsetUs;
     private long deferDelayUs;
@@ -304,12 +305,14 @@ public final class SimulatedNode {
                     rules.createShardRules(cluster.getShape()),
                     options);
             port.addEndpoint(server);
+            if (backupWorkers != null) {
+                server.setBackupWorkers(backupWorkers);
+            }
             server.enableStoreReplacement(damagedStores);
             server.start();
         }
     }
 
-    /** Applies to a running server, until it restarts. */
     /** Gives a running server the cluster's workers for loads. */
     void installLoadWorkers() {
         if (server != null && isRunning()) {
@@ -318,6 +321,7 @@ public final class SimulatedNode {
     }
 
     public void setBackupWorkers(BackupWorkers workers) {
+        backupWorkers = workers;
         if (server != null) {
             server.setBackupWorkers(workers);
         }

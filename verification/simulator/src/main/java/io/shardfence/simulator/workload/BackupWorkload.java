@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 
 /**
  * Takes one incremental backup after another, and records each for the checker. Each must also equal a full download
@@ -100,9 +99,12 @@ public final class BackupWorkload {
         private void onCut(ClusterCut cut) {
             completeNs = recorder.readClockNs();
             cuts = cut.oneInstant()
-                    ? cut.refineShards(new ChunkSpace(cluster.getTopology().getChunkCount()))
+                    ? ClusterCut.refineShards(
+                            cut.shards(), new ChunkSpace(cluster.getTopology().getChunkCount()))
                     : cut.shards();
-            if (cut.oneInstant() && claimsEveryChunkOnce()) {
+            if (cut.oneInstant()
+                    && MemoryUploads.claimsEveryChunkOnce(
+                            cuts, cluster.getTopology().getChunkCount())) {
                 if (!baseCuts.isEmpty() && !ClusterCut.continuesBase(cuts, baseCuts)) {
                     throw new Violation(
                             "IncrementIsExact",
@@ -115,12 +117,6 @@ public final class BackupWorkload {
                 cluster.hitProbe(Probe.CUT_FOLLOWED_BY_WRITE);
             }
             endRun();
-        }
-
-        private boolean claimsEveryChunkOnce() {
-            return IntStream.range(0, cluster.getTopology().getChunkCount())
-                    .allMatch(chunk ->
-                            cuts.stream().filter(cut -> claimsChunk(cut, chunk)).count() == 1);
         }
 
         private void pollUpload(ShardCut cut, int node) {
@@ -144,18 +140,13 @@ public final class BackupWorkload {
 
         private Map<Integer, Long> mergePart(ShardCut cut) {
             MemoryUploads.Part part = uploads.getPart(id, cut.getShard());
-            Map<Integer, Long> merged = new TreeMap<>(part.incremental() ? baseRows : Map.of());
-            ChunkSpace space = new ChunkSpace(cut.getChunkCount());
-            merged.keySet()
-                    .removeIf(key ->
-                            !claimsChunk(cut, space.getChunk(recorder.getKeys().getPosition(key))));
-            if (merged.keySet().removeAll(part.deletedKeys())) {
+            Map<Integer, Long> merged = MemoryUploads.mergePart(part, baseRows, recorder.getKeys());
+            if (part.deletedKeys().stream().anyMatch(baseRows::containsKey)) {
                 cluster.hitProbe(Probe.DELETE_BACKED_UP);
             }
             if (baseRowVersion > 0) {
                 cluster.hitProbe(part.incremental() ? Probe.INCREMENTAL_BACKUP : Probe.DELETE_RECORDS_DROPPED);
             }
-            merged.putAll(part.rows());
             rows.putAll(merged);
             return merged;
         }
@@ -221,9 +212,5 @@ public final class BackupWorkload {
         private BackupQuery.Builder createQuery(ShardCut cut) {
             return BackupQuery.newBuilder().setBackupId(id).setCutIndex(cut.getIndex());
         }
-    }
-
-    private static boolean claimsChunk(ShardCut cut, int chunk) {
-        return cut.getChunksList().stream().anyMatch(range -> range.getStart() <= chunk && chunk < range.getEnd());
     }
 }

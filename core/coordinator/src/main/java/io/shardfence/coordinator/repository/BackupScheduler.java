@@ -1,0 +1,137 @@
+package io.shardfence.coordinator.repository;
+
+import io.shardfence.coordinator.context.LeaderContext;
+import io.shardfence.coordinator.context.Proposer;
+import io.shardfence.coordinator.state.ClusterState;
+import io.shardfence.coordinator.state.CommandActions;
+import io.shardfence.protocol.wire.BackupScheduleState;
+import io.shardfence.protocol.wire.BackupSpec;
+import io.shardfence.protocol.wire.BeginRepositoryJobCommand;
+import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.Job;
+import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.VerifySpec;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Begins the jobs of the backup schedule. It keeps no state of its own, so a failover changes nothing. See journal/decisions/backup-schedule.md. */
+public final class BackupScheduler {
+    /** The jobs that have ended are read from the store. */
+    private static final long CHECK_INTERVAL_MS = 200;
+
+    private static final long MAX_RETRY_DELAY_US = 60_000_000;
+    /** A verification and its prune begin no sooner than this many times their last duration after the previous ones. */
+    private static final int CHECK_DUTY_DIVISOR = 10;
+
+    private final LeaderContext context;
+    private final Proposer proposer;
+    private long nextCheckMs = Long.MIN_VALUE;
+    private int unappliedCount;
+
+    BackupScheduler(LeaderContext context, Proposer proposer) {
+        this.context = context;
+        this.proposer = proposer;
+    }
+
+    /** Returns the schedule with its problems, if there is one. */
+    public static Optional<BackupScheduleState> describeSchedule(ClusterState state) {
+        return state.schedule.findSchedule().map(record -> {
+            BackupScheduleState.Builder described = record.toBuilder();
+            if (state.schedule.isSuspended()) {
+                described.addProblems(
+                        "it is suspended, because the cluster has begun a new history; to resume it, run `shardfence backup schedule` again");
+            }
+            if (!record.getBackupFailure().isEmpty()) {
+                described.addProblems("its last backup failed: " + record.getBackupFailure());
+            }
+            Stream.of(record.getVerifyJob(), record.getPruneJob())
+                    .map(id -> getJob(state, id))
+                    .filter(Job::hasFailure)
+                    .forEach(job -> described.addProblems("its last " + job.getKind() + " failed: "
+                            + job.getFailure().getReason()));
+            return described.build();
+        });
+    }
+
+    void onTick() {
+        ClusterState state = context.state();
+        Optional<BackupScheduleState> record = state.schedule.findSchedule();
+        if (record.isEmpty()
+                || unappliedCount > 0
+                || context.getNowMs() < nextCheckMs
+                || state.schedule.isSuspended()
+                || state.restores.isUnfinished()
+                || !context.isLeadershipWitnessed()) {
+            return;
+        }
+        nextCheckMs = context.getNowMs() + CHECK_INTERVAL_MS;
+        Job verify = getJob(state, record.get().getVerifyJob());
+        beginBackupIfDue(record.get(), verify);
+        if (record.get().getSchedule().hasRetention()) {
+            beginCheckIfDue(record.get(), verify);
+        }
+    }
+
+    /** The next backup must be published before the last cut is too old, even if it takes twice as long, and meets a failover. */
+    private void beginBackupIfDue(BackupScheduleState record, Job verify) {
+        Job last = getJob(context.state(), record.getBackupJob());
+        long everyUs = 1_000 * record.getSchedule().getEveryMs();
+        long dueUs = record.getCutTimeUs() + everyUs - everyUs / 4 - 2 * record.getDurationUs();
+        if (!last.hasResult()) {
+            dueUs = Math.max(dueUs, last.getEndTimeUs() + Math.min(MAX_RETRY_DELAY_US, everyUs / 10));
+        }
+        if (!isActive(last) && context.getNowUs() >= dueUs) {
+            // An increment on a damaged layer cannot be restored either.
+            boolean full = verify.getFailure().getStatus() == OutcomeStatus.OUTCOME_STATUS_REJECTED
+                    && (!last.hasResult() || last.getResult().getBackup().getIncremental());
+            BackupSpec.Builder spec =
+                    record.getSchedule().getBackup().toBuilder().setFull(full);
+            beginJob(record, BeginRepositoryJobCommand.newBuilder().setBackup(spec));
+        }
+    }
+
+    /** As in the nightly script, only a successful verification is followed by a prune. */
+    private void beginCheckIfDue(BackupScheduleState record, Job verify) {
+        Job prune = getJob(context.state(), record.getPruneJob());
+        if (isActive(verify) || isActive(prune)) {
+            return;
+        }
+        long checkDurationUs = Math.max(verify.getEndTimeUs(), prune.getEndTimeUs()) - verify.getBeginTimeUs();
+        if (verify.hasResult() && prune.getBeginTimeUs() < verify.getEndTimeUs()) {
+            beginJob(
+                    record,
+                    BeginRepositoryJobCommand.newBuilder()
+                            .setPrune(record.getSchedule().getRetention()));
+        } else if (record.getPublishTimeUs() > verify.getBeginTimeUs()
+                && context.getNowUs() >= verify.getBeginTimeUs() + CHECK_DUTY_DIVISOR * checkDurationUs) {
+            beginJob(
+                    record,
+                    BeginRepositoryJobCommand.newBuilder()
+                            .setVerify(VerifySpec.newBuilder().setOnlyNew(true)));
+        }
+    }
+
+    private void beginJob(BackupScheduleState record, BeginRepositoryJobCommand.Builder job) {
+        job.setRepository(record.getSchedule().getRepository())
+                .setSubmission(record.getSchedule().getSubmission().toBuilder().setScheduled(true));
+        Command command = Command.newBuilder()
+                .setId("scheduled-" + job.getSpecCase().name().toLowerCase(Locale.ROOT) + "-"
+                        + Long.toHexString(context.env().random().nextLong()))
+                .setCaller("the backup schedule")
+                .setBeginRepositoryJob(job)
+                .build();
+        unappliedCount++;
+        proposer.submitAction(CommandActions.createAction(command).toBuilder(), result -> unappliedCount--);
+    }
+
+    private static boolean isActive(Job job) {
+        return !job.getId().isEmpty() && !job.hasEndTimeUs();
+    }
+
+    /** Returns the default instance for the empty id. */
+    private static Job getJob(ClusterState state, String id) {
+        return Objects.requireNonNullElse(id.isEmpty() ? null : state.jobs.findJob(id), Job.getDefaultInstance());
+    }
+}

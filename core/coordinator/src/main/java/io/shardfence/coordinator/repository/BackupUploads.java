@@ -1,0 +1,111 @@
+package io.shardfence.coordinator.repository;
+
+import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.wire.BackupQuery;
+import io.shardfence.protocol.wire.BackupState;
+import io.shardfence.protocol.wire.CutAction;
+import io.shardfence.protocol.wire.JobCall;
+import io.shardfence.protocol.wire.JobReply;
+import io.shardfence.protocol.wire.ResultCode;
+import io.shardfence.protocol.wire.UploadCut;
+import io.shardfence.protocol.wire.WorkProgress;
+import java.nio.LongBuffer;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+
+/** Has one replica of each shard upload its cut, and keeps the cut pinned on all until that is logged. */
+final class BackupUploads {
+    /** Ends uploads that hang without an error. One upload may wait that long for the others on its server. */
+    private static final long STALL_TIMEOUT_MS = 600_000;
+    /** A replica on a nearly full disk unpins after 30 s. */
+    private static final long RETAIN_INTERVAL_MS = 10_000;
+
+    private final BackupDriver driver;
+    private final BackupState state;
+    private final CallScope scope;
+    private final LongBuffer cutIndexes;
+    private final WorkItems items;
+
+    BackupUploads(BackupDriver driver, BackupState state, Runnable onUploaded) {
+        this.driver = driver;
+        this.state = state;
+        scope = driver.getScope();
+        cutIndexes = state.getCutIndexes().asReadOnlyByteBuffer().asLongBuffer();
+        items = new WorkItems(
+                driver,
+                cutIndexes.limit(),
+                shard -> scope.notifyReplicas(state.getBackupId(), shard, CutAction.CUT_ACTION_RELEASE),
+                onUploaded);
+    }
+
+    void start() {
+        items.startItems(this::startUpload);
+        scope.scheduleAction(RETAIN_INTERVAL_MS, this::retainCuts);
+    }
+
+    private void retainCuts() {
+        BitSet finished = driver.job.getFinishedItems();
+        int remainingCount = cutIndexes.limit() - finished.cardinality();
+        if (remainingCount > 0 && items.getIdleMs() >= STALL_TIMEOUT_MS) {
+            driver.failJob(Outcomes.createRetryable("the uploads of " + remainingCount + " shards made no progress for "
+                    + STALL_TIMEOUT_MS / 60_000 + " minutes"));
+            return;
+        }
+        scope.forEachIndex(
+                cutIndexes.limit(),
+                shard -> {
+                    if (!finished.get(shard)) {
+                        scope.notifyReplicas(state.getBackupId(), shard, CutAction.CUT_ACTION_RETAIN);
+                    }
+                },
+                () -> scope.scheduleAction(RETAIN_INTERVAL_MS, this::retainCuts));
+    }
+
+    private void startUpload(int shard) {
+        List<Integer> servers = driver.sortByAccess(scope.listReplicas(shard));
+        RemoteWork.startWork(
+                scope, servers, driver.job.getTimeoutMs(), () -> createCall(shard), new RemoteWork.Listener() {
+                    private long byteCount;
+
+                    @Override
+                    public void onProgress(WorkProgress progress) {
+                        byteCount = progress.getByteCount();
+                        items.recordProgress(shard, byteCount);
+                    }
+
+                    @Override
+                    public void onComplete(JobReply reply) {
+                        items.finishItem(shard, 0, byteCount);
+                    }
+
+                    @Override
+                    public void onFailure(Collection<JobReply> failures, String reason) {
+                        if (failures.stream()
+                                .allMatch(failure -> RemoteWork.lacksCut(failure)
+                                        || failure.getCode() != ResultCode.RESULT_CODE_OK)) {
+                            driver.takeNewCut(
+                                    state,
+                                    "no two replicas of shard " + shard + " still have its cut (" + reason + ")");
+                        } else {
+                            driver.failJob(
+                                    Outcomes.createRetryable("no replica could upload shard " + shard + ": " + reason));
+                        }
+                    }
+                });
+    }
+
+    private JobCall.Builder createCall(int shard) {
+        UploadCut.Builder upload = UploadCut.newBuilder()
+                .setRepository(driver.job.getAccess())
+                .setBaseRowVersion(state.getBaseRowVersion())
+                .setIsSoleReplica(scope.listLiveReplicas(shard).size() == 1
+                        && !driver.context.liveness().isStarting());
+        return CallScope.createCall(
+                shard,
+                BackupQuery.newBuilder()
+                        .setBackupId(state.getBackupId())
+                        .setCutIndex(cutIndexes.get(shard))
+                        .setUpload(upload));
+    }
+}

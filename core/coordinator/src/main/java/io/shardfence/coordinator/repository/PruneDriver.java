@@ -1,0 +1,31 @@
+package io.shardfence.coordinator.repository;
+
+import io.shardfence.protocol.wire.JobStep;
+import io.shardfence.protocol.wire.RepositoryJobState;
+import io.shardfence.protocol.wire.RepositoryTask;
+
+/** Has a server prove what may be deleted, logs that plan, which commits the job, and only then has a server delete. See job.pml. */
+final class PruneDriver extends StagedDriver {
+    private static final String DELETING = "deleting";
+
+    PruneDriver(RunningJob job, ServerCalls calls) {
+        super(job, calls);
+    }
+
+    @Override
+    void startStage(RepositoryJobState state) {
+        if (state.hasPrune()) {
+            runTask(
+                    RepositoryTask.newBuilder().setExecutePrune(state.getPrune()),
+                    pruned -> endStage(JobStep.newBuilder().setResult(pruned.getResult())));
+        } else {
+            runTask(
+                    RepositoryTask.newBuilder()
+                            .setPlanPrune(job.getRecord().getCommand().getPrune()),
+                    planned -> endStage(createStep(RepositoryJobState.newBuilder()
+                                    .setStage(DELETING)
+                                    .setPrune(planned.getPrunePlan()))
+                            .setCommits(true)));
+        }
+    }
+}

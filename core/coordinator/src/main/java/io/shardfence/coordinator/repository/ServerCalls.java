@@ -1,0 +1,90 @@
+package io.shardfence.coordinator.repository;
+
+import io.shardfence.coordinator.context.LeaderContext;
+import io.shardfence.protocol.env.DeferredTask;
+import io.shardfence.protocol.env.Scheduler;
+import io.shardfence.protocol.wire.JobCall;
+import io.shardfence.protocol.wire.JobCalls;
+import io.shardfence.protocol.wire.JobMessage;
+import io.shardfence.protocol.wire.JobReplies;
+import io.shardfence.protocol.wire.JobReply;
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Sends the drivers' calls to the servers, in one message for each server and turn, and matches the replies. */
+final class ServerCalls {
+    /** Bounds the time of one turn. */
+    private static final int MAX_SERVERS_PER_TURN = 64;
+
+    private static final int MAX_CALLS_PER_MESSAGE = 256;
+
+    private final LeaderContext context;
+    private final DeferredTask flushTask;
+    /** Both are bounded by the replicas, because a driver has few calls outstanding for each. */
+    private final Map<Integer, Queue<JobCall>> queuesByServer = new LinkedHashMap<>();
+
+    private final Map<Long, Call> callsById = new TreeMap<>();
+    private long lastCallId;
+
+    private record Call(int server, Consumer<@Nullable JobReply> callback, Scheduler.Cancellable timer) {}
+
+    ServerCalls(LeaderContext context) {
+        this.context = context;
+        flushTask = new DeferredTask(context.env().scheduler(), this::flushCalls);
+        // A reply to this node's earlier leadership must match no call.
+        lastCallId = context.term() << 40;
+    }
+
+    /** {@code callback} gets null after {@code timeoutMs}. */
+    void sendCall(int server, JobCall.Builder call, long timeoutMs, Consumer<@Nullable JobReply> callback) {
+        long id = ++lastCallId;
+        callsById.put(id, new Call(server, callback, context.env().scheduler().schedule(timeoutMs, () -> {
+            callsById.remove(id);
+            callback.accept(null);
+        })));
+        queueCall(server, call.setId(id));
+    }
+
+    /** Sends a call whose reply is ignored. */
+    void queueCall(int server, JobCall.Builder call) {
+        queuesByServer.computeIfAbsent(server, unused -> new ArrayDeque<>()).add(call.build());
+        flushTask.request();
+    }
+
+    void onReplies(int server, JobReplies replies) {
+        for (JobReply reply : replies.getRepliesList()) {
+            Call call = callsById.get(reply.getId());
+            if (call != null && call.server() == server) {
+                callsById.remove(reply.getId());
+                call.timer().cancel();
+                call.callback().accept(reply);
+            }
+        }
+    }
+
+    private void flushCalls() {
+        Iterator<Map.Entry<Integer, Queue<JobCall>>> entries =
+                queuesByServer.entrySet().iterator();
+        for (int count = 0; count < MAX_SERVERS_PER_TURN && entries.hasNext(); count++) {
+            Map.Entry<Integer, Queue<JobCall>> entry = entries.next();
+            JobCalls.Builder calls = JobCalls.newBuilder();
+            while (!entry.getValue().isEmpty() && calls.getCallsCount() < MAX_CALLS_PER_MESSAGE) {
+                calls.addCalls(entry.getValue().remove());
+            }
+            SecretDistributor.sendMessage(
+                    context, entry.getKey(), JobMessage.newBuilder().setCalls(calls));
+            if (entry.getValue().isEmpty()) {
+                entries.remove();
+            }
+        }
+        if (!queuesByServer.isEmpty()) {
+            context.env().scheduler().schedule(1, flushTask::request);
+        }
+    }
+}

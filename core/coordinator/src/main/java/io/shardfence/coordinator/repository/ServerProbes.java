@@ -1,0 +1,142 @@
+package io.shardfence.coordinator.repository;
+
+import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.wire.JobReply;
+import io.shardfence.protocol.wire.NodeInfo;
+import io.shardfence.protocol.wire.NodeRole;
+import io.shardfence.protocol.wire.RepositoryTask;
+import io.shardfence.protocol.wire.ResultCode;
+import io.shardfence.protocol.wire.WorkProgress;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** Asks every live server what it sees at a repository's location. The servers that upload may all share the command's mistake. */
+final class ServerProbes {
+    private final StagedDriver driver;
+    private final Consumer<List<String>> onSuccess;
+    private final Set<Integer> unansweredServers = new TreeSet<>();
+    private final Map<Integer, Failure> failuresByServer = new TreeMap<>();
+    private final Set<String> pendingIds = new TreeSet<>();
+    private boolean hasBackups;
+    private boolean isOpenedAnywhere;
+
+    /** {@code isAnswered} is false for a server that is down or unreachable. */
+    private record Failure(WorkProgress progress, boolean isAnswered, String reason) {}
+
+    private ServerProbes(StagedDriver driver, Consumer<List<String>> onSuccess) {
+        this.driver = driver;
+        this.onSuccess = onSuccess;
+    }
+
+    /** {@code onSuccess} gets the ids of the repository's unfinished backups. Otherwise the job fails. */
+    static void probeServers(StagedDriver driver, Consumer<List<String>> onSuccess) {
+        new ServerProbes(driver, onSuccess).start();
+    }
+
+    private void start() {
+        for (NodeInfo node : driver.context.state().getTopology().getNodesList()) {
+            if (driver.context.liveness().isAlive(node.getId()) && node.getRole() == NodeRole.NODE_ROLE_SERVER) {
+                unansweredServers.add(node.getId());
+            } else if (node.getRole() == NodeRole.NODE_ROLE_SERVER) {
+                failuresByServer.put(
+                        node.getId(),
+                        new Failure(WorkProgress.getDefaultInstance(), false, node.getName() + ": is down"));
+            }
+        }
+        List<Integer> servers = List.copyOf(unansweredServers);
+        driver.job.setWaitReason("the servers to open the repository");
+        driver.getScope().forEachIndex(servers.size(), index -> probeServer(servers.get(index)), () -> {});
+        driver.getScope()
+                .scheduleAction(
+                        driver.job.getTimeoutMs(),
+                        () -> List.copyOf(unansweredServers)
+                                .forEach(server -> recordFailure(
+                                        server,
+                                        new Failure(
+                                                WorkProgress.getDefaultInstance(),
+                                                true,
+                                                driver.context.liveness().getNodeName(server)
+                                                        + " did not open the repository within "
+                                                        + driver.job.getTimeoutMs() + " ms"))));
+    }
+
+    private void probeServer(int server) {
+        RemoteWork.startWork(
+                driver.getScope(),
+                List.of(server),
+                0,
+                driver.createTaskCalls(RepositoryTask.newBuilder().setProbe(true)),
+                new RemoteWork.Listener() {
+                    @Override
+                    public void onComplete(JobReply reply) {
+                        if (unansweredServers.remove(server)) {
+                            isOpenedAnywhere = true;
+                            hasBackups |= reply.getResult().getHasBackups();
+                            pendingIds.addAll(reply.getResult().getPendingIdsList());
+                            decideIfAnswered();
+                        }
+                    }
+
+                    @Override
+                    public void onFailure(Collection<JobReply> failures, String reason) {
+                        JobReply reply = failures.iterator().next();
+                        recordFailure(
+                                server,
+                                new Failure(
+                                        reply.getBackup().getProgress(),
+                                        reply.getCode() == ResultCode.RESULT_CODE_OK,
+                                        reason));
+                    }
+                });
+    }
+
+    private void recordFailure(int server, Failure failure) {
+        if (unansweredServers.remove(server)) {
+            failuresByServer.put(server, failure);
+            decideIfAnswered();
+        }
+    }
+
+    private void decideIfAnswered() {
+        if (!unansweredServers.isEmpty()) {
+            return;
+        }
+        String location = driver.job.getDescription().getRepository();
+        String refusals = joinReasons(failure -> failure.progress().getRefusesLocation()
+                || (!hasBackups && failure.progress().getLacksRepository()));
+        String unknownViews = joinReasons(failure -> !isOpenedAnywhere || (!hasBackups && failure.isAnswered()));
+        if (!refusals.isEmpty()) {
+            driver.failJob(Outcomes.createRejected("some servers must not use " + location
+                    + ", or they and this command see different repositories there, as with a missing mount: "
+                    + refusals));
+        } else if (!unknownViews.isEmpty()) {
+            driver.failJob(Outcomes.createRetryable((isOpenedAnywhere
+                            ? "every live server must open " + location + " before its first backup"
+                            : "no server could open " + location)
+                    + "; is a mount missing or hung? " + unknownViews));
+        } else {
+            if (!failuresByServer.isEmpty()) {
+                driver.job.addNotice("warning: cannot upload from " + joinReasons(failure -> true));
+            }
+            if (!hasBackups) {
+                driver.job.addNotice("taking the first backup in " + location);
+            }
+            driver.setServersWithoutAccess(failuresByServer.keySet());
+            onSuccess.accept(List.copyOf(pendingIds));
+        }
+    }
+
+    private String joinReasons(Predicate<Failure> filter) {
+        return failuresByServer.values().stream()
+                .filter(filter)
+                .map(Failure::reason)
+                .collect(Collectors.joining("; "));
+    }
+}

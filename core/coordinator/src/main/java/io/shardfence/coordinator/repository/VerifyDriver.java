@@ -1,0 +1,81 @@
+package io.shardfence.coordinator.repository;
+
+import io.shardfence.protocol.wire.JobProgress;
+import io.shardfence.protocol.wire.JobResult;
+import io.shardfence.protocol.wire.JobStep;
+import io.shardfence.protocol.wire.RepositoryJobState;
+import io.shardfence.protocol.wire.RepositoryTask;
+import io.shardfence.protocol.wire.VerifyItem;
+import io.shardfence.protocol.wire.VerifyPlan;
+import io.shardfence.protocol.wire.VerifySpec;
+import java.util.List;
+
+/** Divides a verification among the servers. It changes no backup, so it can be aborted until it ends. */
+final class VerifyDriver extends StagedDriver {
+    private static final String READING = "reading";
+    private static final String RECORDING = "recording";
+    /** Each item reads the backup's layers again, so more items would cost more than a failover repeats. */
+    private static final int ITEMS_PER_SERVER = 4;
+
+    private final VerifySpec spec;
+
+    VerifyDriver(RunningJob job, ServerCalls calls) {
+        super(job, calls);
+        spec = job.getRecord().getCommand().getVerify();
+    }
+
+    @Override
+    void startStage(RepositoryJobState state) {
+        if (state.hasVerify()) {
+            waitUntil(
+                    "a live server",
+                    () -> !listUsableServers().isEmpty(),
+                    () -> runItems(state.getVerify(), state.getStage().equals(RECORDING)));
+            return;
+        }
+        runTask(RepositoryTask.newBuilder().setPlanVerify(spec), planned -> {
+            VerifyPlan.Builder plan = VerifyPlan.newBuilder()
+                    .setBackup(planned.getResult().getBackup())
+                    .setItemCount(
+                            ITEMS_PER_SERVER * Math.max(1, listUsableServers().size()));
+            endStage(
+                    createStep(RepositoryJobState.newBuilder().setStage(READING).setVerify(plan)));
+        });
+    }
+
+    private void runItems(VerifyPlan plan, boolean records) {
+        List<Integer> servers = listUsableServers();
+        VerifyItem.Builder item = VerifyItem.newBuilder()
+                .setSpec(spec.toBuilder().setBackup(plan.getBackup().getBackup()))
+                .setItemCount(plan.getItemCount())
+                .setRecords(records);
+        WorkItems items = new WorkItems(this, plan.getItemCount(), index -> {}, () -> {
+            if (records) {
+                endStage(JobStep.newBuilder().setResult(plan.getResult()));
+            } else {
+                endReading(plan);
+            }
+        });
+        items.startItems(index -> runTask(
+                RepositoryTask.newBuilder().setVerifyItem(item.setIndex(index)),
+                servers,
+                index,
+                done -> items.finishItem(
+                        index, done.getResult().getRowCount(), done.getResult().getByteCount()),
+                this::failJob));
+    }
+
+    private void endReading(VerifyPlan plan) {
+        JobProgress totals = job.getDescription().getProgress();
+        JobResult.Builder result = JobResult.newBuilder().setBackup(plan.getBackup());
+        if (!spec.getQuick()) {
+            result.setRowCount(totals.getRowsDone()).setByteCount(totals.getBytesDone());
+        }
+        endStage(
+                spec.getQuick() || spec.getOnlyNew()
+                        ? JobStep.newBuilder().setResult(result)
+                        : createStep(RepositoryJobState.newBuilder()
+                                .setStage(RECORDING)
+                                .setVerify(plan.toBuilder().setResult(result))));
+    }
+}

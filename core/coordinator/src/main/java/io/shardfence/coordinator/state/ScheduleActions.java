@@ -1,0 +1,80 @@
+package io.shardfence.coordinator.state;
+
+import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.Topologies;
+import io.shardfence.protocol.wire.BackupSchedule;
+import io.shardfence.protocol.wire.BackupScheduleState;
+import io.shardfence.protocol.wire.BeginRepositoryJobCommand;
+import io.shardfence.protocol.wire.CoordinatorCheckpoint;
+import io.shardfence.protocol.wire.Job;
+import io.shardfence.protocol.wire.Outcome;
+import java.util.Optional;
+
+/** The backup schedule, and what its jobs have achieved, from which any leader can tell which job is due. */
+public final class ScheduleActions {
+    private final ClusterState state;
+    private final StateContext context;
+    private BackupScheduleState record;
+
+    ScheduleActions(ClusterState state, StateContext context, CoordinatorCheckpoint checkpoint) {
+        this.state = state;
+        this.context = context;
+        record = checkpoint.getBackupSchedule();
+    }
+
+    public Optional<BackupScheduleState> findSchedule() {
+        return Optional.of(record).filter(BackupScheduleState::hasSchedule);
+    }
+
+    /** A clone or a restored cluster must not prune the repository of its original unasked. */
+    public boolean isSuspended() {
+        return record.getHistoryId() != Topologies.getHistoryId(state.getTopology());
+    }
+
+    void saveCheckpoint(CoordinatorCheckpoint.Builder checkpoint) {
+        findSchedule().ifPresent(checkpoint::setBackupSchedule);
+    }
+
+    Outcome setSchedule(BackupSchedule schedule) {
+        record = schedule.getEveryMs() == 0
+                ? BackupScheduleState.getDefaultInstance()
+                : BackupScheduleState.newBuilder()
+                        .setSchedule(schedule)
+                        .setHistoryId(Topologies.getHistoryId(state.getTopology()))
+                        .setSetTimeUs(context.timeUs)
+                        .build();
+        return Outcomes.createOk().build();
+    }
+
+    /** Returns false for a scheduled job that was proposed before its schedule was replaced or suspended. */
+    boolean admitJob(String id, BeginRepositoryJobCommand job) {
+        if (!job.getSubmission().getScheduled()) {
+            return true;
+        } else if (isSuspended()
+                || !job.getSubmission()
+                        .getMarker()
+                        .equals(record.getSchedule().getSubmission().getMarker())) {
+            return false;
+        }
+        BackupScheduleState.Builder updated = record.toBuilder();
+        record = (job.hasBackup()
+                        ? updated.setBackupJob(id)
+                        : job.hasVerify() ? updated.setVerifyJob(id) : updated.setPruneJob(id))
+                .build();
+        return true;
+    }
+
+    void onJobEnded(Job job) {
+        if (!job.getId().equals(record.getBackupJob())) {
+            return;
+        }
+        BackupScheduleState.Builder updated =
+                record.toBuilder().setBackupFailure(job.getFailure().getReason());
+        if (job.hasResult()) {
+            updated.setCutTimeUs(job.getResult().getBackup().getTimeUs())
+                    .setPublishTimeUs(job.getEndTimeUs())
+                    .setDurationUs(job.getEndTimeUs() - job.getBeginTimeUs());
+        }
+        record = updated.build();
+    }
+}

@@ -1,0 +1,42 @@
+# Backup, verify and prune as jobs
+
+## Problem
+
+One blocking command drove each backup. A closed terminal ended it, nothing listed or aborted it, and it needed its own takeover logic, which the simulator never ran.
+`verify` read a whole backup on one machine: by extrapolation 8 to 42 hours at 100 TB. The command also sent every shard its own queries and held every shard's chunk list.
+
+## Design
+
+The log holds a job's arguments, its stage, a small state and a bit set of finished work items. A driver on the leader sends calls to the servers, and every step that touches the repository is a task on some server.
+So the coordinators need no access to a repository, and `core/` stays without I/O. The options below were compared by reasoning; only the chosen ones were built.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Where are the cuts? | In the log. Chunk lists can be 100 MB at 10 million chunks. | The log has 8 bytes for each shard, the index. Each upload stores its cut in its summary, and the assembly checks indexes and coverage. A gap is thus found after the upload, which only a rollback causes. |
+| What does a new leader do during the cut? | Continue the attempt. The predecessor's cuts and the attempt number would have to be logged. | Begin again under a new backup id. Nothing has been uploaded. |
+| A delayed `prepare` task? | One id for each job. The late task could then overwrite the pending record with another base, and a prune could delete the real one. | Each run draws an id. A late one with a higher id costs the job a new cut. |
+| Who may discard a pending backup? | Any later job, once the earlier has ended. A late `publish` then writes a manifest for deleted files; the model finds that in 43 states. | The logged COMMIT or ABANDON decides, as before. A backup of a lost history gets COMMIT, since it may hold the only copy of its rows. |
+| Is a logged commit enough? | A rollback of the coordinators could lose it, and an abort would then be OK for a published backup. | The last task is sent only once the witness shards have the commit. |
+| Who releases the hold? | `release_after_ms`, which leaves it for two minutes. | The hold names its job, and the leader releases each one that no driver of its own needs. |
+| Secrets | The log, or files on the servers | The memory of the leader and of every server. A new leader asks the servers. |
+| A server that sees a copy of the repository | The command checked each upload in its own view. Now a server also publishes, and could do so in the copy. | The command writes a marker with a random name, and a server works only where it finds that. |
+| An expired AWS token | Fail after `--timeout`, which discarded the upload, so a backup that outlasted one token never finished. | Wait up to 12 hours, pinned, for any command on that repository to bring a new token. |
+
+The cut's three rounds send one message to each server. A turn of the leader handles at most 512 shards and 64 servers. Polls of one server fall on the same instants, so they share a message.
+Backup queries no longer pass the server's read scheduler, where each counted as a full page.
+
+`job.pml` has a race for each of six rules, and 353,758 states without one.
+
+Beginning the cut again has a price, which the simulator found at seed 92: with a new leader every 3 s and one server that was alive but silent, the probes took 5 s and no backup ever got past them.
+A probe now gives up on a server after one unanswered call of 1.5 s. Leaderships that are shorter than the steps before the cut still starve a backup.
+
+## The child process
+
+The routes for backup, list, verify, prune and schedule run their command on a thread of the node, with the job's id, so any node can repeat the request. Restore, export and import keep the child JVM:
+they sort or stream rows in the command, an import with up to a quarter of the heap, and a node exits when its 2 GiB are used up.
+
+## Not done
+
+- Increments do not run during a full upload, and no layer supersedes others, so every 32nd backup is full.
+- One server checks the existence of every file of the chain, twice for each backup: two requests for each shard and layer.
+- The cut has run with 12 shards in the simulator, and not with thousands.

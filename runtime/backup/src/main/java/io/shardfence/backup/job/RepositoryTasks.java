@@ -1,0 +1,140 @@
+package io.shardfence.backup.job;
+
+import io.shardfence.api.admin.AdminException;
+import io.shardfence.api.backup.ParallelTasks;
+import io.shardfence.api.backup.RowCounter;
+import io.shardfence.backup.repository.BackupSteps;
+import io.shardfence.backup.repository.BackupVerifier;
+import io.shardfence.backup.repository.Catalog;
+import io.shardfence.backup.repository.JobMarkers;
+import io.shardfence.backup.repository.Pruner;
+import io.shardfence.backup.repository.Repository;
+import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.wire.BeginRepositoryJobCommand;
+import io.shardfence.protocol.wire.JobResult;
+import io.shardfence.protocol.wire.PrunePlan;
+import io.shardfence.protocol.wire.RepositoryTask;
+import io.shardfence.protocol.wire.TaskResult;
+import io.shardfence.protocol.wire.VerifyItem;
+import io.shardfence.protocol.wire.VerifySpec;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Runs the tasks of backup, verify and prune jobs on an open repository: on a server, or in a command without a cluster. */
+public final class RepositoryTasks {
+    private RepositoryTasks() {}
+
+    /** Runs a verify or prune job in this process, with the tasks that its driver would send. Throws {@link AdminException} as that would fail. */
+    public static JobResult runLocally(Repository repository, BeginRepositoryJobCommand job, Consumer<String> notices)
+            throws IOException, InterruptedException {
+        if (job.hasPrune()) {
+            PrunePlan plan = runTask(
+                            repository,
+                            RepositoryTask.newBuilder()
+                                    .setPlanPrune(job.getPrune())
+                                    .build(),
+                            notices)
+                    .getPrunePlan();
+            return runTask(
+                            repository,
+                            RepositoryTask.newBuilder().setExecutePrune(plan).build(),
+                            notices)
+                    .getResult();
+        }
+        JobResult.Builder result = runTask(
+                        repository,
+                        RepositoryTask.newBuilder()
+                                .setPlanVerify(job.getVerify())
+                                .build(),
+                        notices)
+                .getResultBuilder();
+        VerifySpec spec = job.getVerify().toBuilder()
+                .setBackup(result.getBackup().getBackup())
+                .build();
+        List<RowCounter> counters = verifyItems(repository, spec, false, notices);
+        if (!spec.getQuick()) {
+            result.setRowCount(
+                            counters.stream().mapToLong(RowCounter::getRowCount).sum())
+                    .setByteCount(counters.stream()
+                            .mapToLong(RowCounter::getByteCount)
+                            .sum());
+        }
+        if (!spec.getQuick() && !spec.getOnlyNew()) {
+            verifyItems(repository, spec, true, notices);
+        }
+        return result.build();
+    }
+
+    /** Returns a failure that any server would have as the result's outcome, and throws one that may be this server's. */
+    static TaskResult runForJob(Repository repository, RepositoryTask task) throws IOException, InterruptedException {
+        Set<String> notices = Collections.synchronizedSet(new LinkedHashSet<>());
+        TaskResult.Builder result = TaskResult.newBuilder();
+        try {
+            result = runTask(repository, task, notices::add).setOutcome(Outcomes.createOk());
+        } catch (AdminException e) {
+            result.setOutcome(e.getOutcome());
+        } catch (IllegalArgumentException e) {
+            result.setOutcome(Outcomes.createInvalid(String.valueOf(e.getMessage())));
+        }
+        return result.addAllNotices(notices).build();
+    }
+
+    private static List<RowCounter> verifyItems(
+            Repository repository, VerifySpec spec, boolean records, Consumer<String> notices)
+            throws IOException, InterruptedException {
+        VerifyItem.Builder item = VerifyItem.newBuilder()
+                .setSpec(spec)
+                .setItemCount(ParallelTasks.THREAD_COUNT)
+                .setRecords(records);
+        return ParallelTasks.runTasks(
+                IntStream.range(0, item.getItemCount())
+                        .mapToObj(index -> item.setIndex(index).build())
+                        .toList(),
+                new BackupVerifier(repository, notices)::verifyItem);
+    }
+
+    private static TaskResult.Builder runTask(Repository repository, RepositoryTask task, Consumer<String> notices)
+            throws IOException, InterruptedException {
+        Catalog catalog = new Catalog(repository);
+        BackupSteps steps = new BackupSteps(repository, notices);
+        TaskResult.Builder result = TaskResult.newBuilder();
+        switch (task.getKindCase()) {
+            case PROBE ->
+                result.addAllPendingIds(catalog.listPendingIds())
+                        .setHasBackups(!catalog.listBackupIds().isEmpty());
+            case PREPARE_BACKUP -> result.setPrepared(steps.prepareBackup(task.getPrepareBackup()));
+            case ASSEMBLE_BACKUP -> steps.assembleBackup(task.getAssembleBackup());
+            case PUBLISH_BACKUP ->
+                result.getResultBuilder()
+                        .setBackup(Catalog.summarizeBackup(steps.publishBackup(task.getPublishBackup())));
+            case CLEAN_UP -> {
+                if (!task.getCleanUp().isEmpty()) {
+                    catalog.discardPending(task.getCleanUp());
+                }
+                if (!task.getRepository().getMarker().isEmpty()
+                        && !task.getRepository().getKeepsMarker()) {
+                    JobMarkers.deleteMarker(repository, task.getRepository().getMarker());
+                }
+            }
+            case PLAN_VERIFY -> {
+                String id = task.getPlanVerify().getBackup();
+                result.getResultBuilder()
+                        .setBackup(Catalog.summarizeBackup(catalog.readManifest(id.isEmpty() ? null : id)));
+            }
+            case VERIFY_ITEM -> {
+                RowCounter counter = new BackupVerifier(repository, notices).verifyItem(task.getVerifyItem());
+                result.getResultBuilder().setRowCount(counter.getRowCount()).setByteCount(counter.getByteCount());
+            }
+            case PLAN_PRUNE -> result.setPrunePlan(new Pruner(repository, catalog).planPrune(task.getPlanPrune()));
+            case EXECUTE_PRUNE ->
+                result.getResultBuilder().setPrune(new Pruner(repository, catalog).executePlan(task.getExecutePrune()));
+            case KIND_NOT_SET -> throw new IOException("the task has no kind that this version knows");
+        }
+        return result;
+    }
+}

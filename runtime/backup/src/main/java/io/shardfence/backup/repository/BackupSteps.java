@@ -1,0 +1,232 @@
+package io.shardfence.backup.repository;
+
+import io.shardfence.api.admin.AdminException;
+import io.shardfence.api.backup.BackupCut;
+import io.shardfence.api.backup.Failures;
+import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.wire.BackupManifest;
+import io.shardfence.protocol.wire.BackupState;
+import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.PartSummary;
+import io.shardfence.protocol.wire.PendingBackup;
+import io.shardfence.protocol.wire.PrepareBackup;
+import io.shardfence.protocol.wire.PreparedBackup;
+import io.shardfence.protocol.wire.ShardCut;
+import io.shardfence.routing.ClusterCut;
+import java.io.IOException;
+import java.nio.LongBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * The steps of a backup that concern the whole repository. A server runs each for the job's driver, and another may repeat it, also
+ * while the first still runs. See journal/decisions/backup-repository.md for their order.
+ */
+public final class BackupSteps {
+    /** Bounds the cost of reading a backup, and how long a pruned backup's files stay. */
+    private static final int MAX_LAYER_COUNT = 32;
+
+    private final Repository repository;
+    private final Catalog catalog;
+    private final Consumer<String> notices;
+
+    public BackupSteps(Repository repository, Consumer<String> notices) {
+        this.repository = repository;
+        this.catalog = new Catalog(repository);
+        this.notices = notices;
+    }
+
+    /** Each call begins a backup with another id, so a delayed one cannot change the base of the job's backup. */
+    public PreparedBackup prepareBackup(PrepareBackup request) throws IOException, InterruptedException {
+        for (String id : request.getAbandonedIdsList()) {
+            notices.accept("discarding the unfinished backup " + id);
+            catalog.discardPending(id);
+        }
+        for (String id : request.getCommittedIdsList()) {
+            // After a commit decision, only a prune may delete its files.
+            if (catalog.isAwaitingManifest(id)) {
+                notices.accept("completing the unfinished backup " + id);
+                publishBackup(id);
+            } else {
+                catalog.retirePending(id);
+            }
+        }
+        String id = catalog.createBackupId(request.getTimeUs());
+        BackupManifest base = writePending(id, request.getFull());
+        BackupManifest predecessor = base.getLayersCount() > 0 ? base : findNewestBackup();
+        return PreparedBackup.newBuilder()
+                .setBackupId(id)
+                .setBaseRowVersion(base.getRowVersion())
+                .setPredecessorId(predecessor.getBackupId())
+                .setPredecessorCuts(ClusterCut.packEntryIds(predecessor.getCutsList()))
+                .build();
+    }
+
+    /**
+     * Checks the uploaded parts and every file that the backup needs, and stores its manifest in its pending record.
+     *
+     * @throws AdminException {@code id_conflict} if another process has discarded or overtaken the backup, so that it needs a new cut
+     */
+    public void assembleBackup(BackupState state) throws IOException, InterruptedException {
+        String id = state.getBackupId();
+        PendingBackup.Builder pending = catalog
+                .findPending(id)
+                .orElseThrow(() -> createConflict("another `shardfence backup` has discarded backup " + id))
+                .toBuilder();
+        List<PartSummary> parts = catalog.readParts(id, state.getCutIndexes().size() / Long.BYTES);
+        if (!state.getFull()
+                && !state.getPredecessorId().isEmpty()
+                && !state.getTookPredecessor()
+                && parts.stream().allMatch(part -> part.getRowCount() == 0 && !part.getIncremental())) {
+            // An empty backup of a recreated cluster would become the one that a prune keeps.
+            throw Failures.createRejected("this cluster has no rows, and did not take the newest backup, "
+                    + state.getPredecessorId() + "; restore that first, or pass --full to add an empty backup");
+        }
+        recordCuts(pending, state, parts);
+        // With its cuts, the record tells a concurrent backup that this one may still be published.
+        catalog.writePending(pending.build());
+        try {
+            catalog.requireHighestId(id);
+        } catch (AdminException e) {
+            throw createConflict(e.getOutcome().getReason());
+        }
+        BackupManifest manifest = catalog.createManifest(pending.build(), parts);
+        if (!continuesHistory(state)) {
+            new BackupHistories(repository).beginHistory(id);
+            notices.accept("warning: backup " + id + " begins a new history, because this cluster may lack rows of the"
+                    + " earlier backups; `backup prune` keeps the newest of those too");
+        }
+        catalog.writePending(pending.setAssembled(manifest).build());
+    }
+
+    /** Makes an assembled backup visible, unless it is. The coordinator must have logged its COMMIT. */
+    public BackupManifest publishBackup(String id) throws IOException, InterruptedException {
+        Optional<PendingBackup> pending = catalog.findPending(id);
+        if (pending.isPresent()) {
+            catalog.publishBackup(
+                    pending.get().hasAssembled()
+                            ? pending.get().getAssembled()
+                            : catalog.createManifest(pending.get()));
+            catalog.deletePending(id);
+        }
+        BackupManifest manifest = catalog.readManifest(id);
+        if (manifest.getUnconfirmedShardsCount() > 0) {
+            notices.accept(
+                    "warning: no second replica has confirmed some rows of shards "
+                            + manifest.getUnconfirmedShardsList()
+                            + ", which had only one live replica when they were uploaded; once they are repaired, run `backup --full`");
+        }
+        return manifest;
+    }
+
+    private static void recordCuts(PendingBackup.Builder pending, BackupState state, List<PartSummary> parts) {
+        LongBuffer indexes = state.getCutIndexes().asReadOnlyByteBuffer().asLongBuffer();
+        List<ShardCut> uploaded = new ArrayList<>();
+        for (PartSummary part : parts) {
+            int shard = uploaded.size();
+            if (part.getCut().getShard() != shard || part.getCut().getIndex() != indexes.get(shard)) {
+                throw Repository.createDamage(Catalog.getSummaryFile(state.getBackupId(), shard), "is of another cut");
+            }
+            uploaded.add(
+                    part.getCut().toBuilder().addAllChunks(part.getChunksList()).build());
+        }
+        List<ShardCut> cuts = BackupCut.refineCuts(uploaded, state.getChunkCount());
+        BackupManifest.Builder manifest = pending.clearCuts()
+                .addAllCuts(cuts)
+                .setBaseRowVersion(state.getBaseRowVersion())
+                .getManifestBuilder();
+        if (state.getBaseRowVersion() == 0) {
+            manifest.clearLayers();
+        }
+        manifest.clearCuts()
+                .addAllCuts(ClusterCut.listEntryIds(cuts))
+                .setTimeUs(state.getTimeUs())
+                .setHistoryId(state.getHistoryId())
+                .setMapVersion(state.getMapVersion())
+                .setChunkCount(cuts.get(0).getChunkCount())
+                .setRowVersion(
+                        cuts.stream().mapToInt(ShardCut::getRowVersion).min().orElseThrow());
+    }
+
+    /**
+     * Returns whether the backup is proved to descend from its predecessor, and no other was cut in between. The coordinator's record
+     * of a backup or of its restore is no proof, because it outlasts a rollback of a shard.
+     */
+    private boolean continuesHistory(BackupState state) throws IOException {
+        List<String> cutIds = new ArrayList<>();
+        for (String id : catalog.listPendingIds()) {
+            try {
+                if (catalog.findPending(id).map(PendingBackup::getCutsCount).orElse(0) > 0) {
+                    cutIds.add(id);
+                }
+            } catch (AdminException e) {
+                cutIds.add(id);
+            }
+        }
+        cutIds.removeAll(state.getAbandonedIdsList());
+        cutIds.addAll(catalog.listBackupIds());
+        return (state.getPredecessorId().isEmpty() || state.getContinuesPredecessor())
+                && cutIds.stream()
+                        .noneMatch(id ->
+                                id.compareTo(state.getPredecessorId()) > 0 && id.compareTo(state.getBackupId()) < 0);
+    }
+
+    /** Returns the base, or the default instance for a full backup. */
+    private BackupManifest writePending(String id, boolean full) throws IOException, InterruptedException {
+        BackupManifest base =
+                (full ? Optional.<BackupManifest>empty() : findBase()).orElse(BackupManifest.getDefaultInstance());
+        catalog.writePending(PendingBackup.newBuilder()
+                .setBaseRowVersion(base.getRowVersion())
+                .setManifest(base.toBuilder()
+                        .setBackupId(id)
+                        .setRepositoryId(repository.getAccess().getRepositoryId()))
+                .build());
+        if (base.getLayersCount() > 0
+                && catalog.findManifest(base.getBackupId()).isEmpty()) {
+            // A prune has deleted the base, perhaps without seeing that this backup needs it.
+            return writePending(id, full);
+        }
+        return base;
+    }
+
+    /** The result has only the id if the manifest is damaged, and not even that if the repository has no backup. */
+    private BackupManifest findNewestBackup() throws IOException {
+        String id = catalog.listBackupIds().stream().max(String::compareTo).orElse("");
+        try {
+            return id.isEmpty() ? BackupManifest.getDefaultInstance() : catalog.readManifest(id);
+        } catch (AdminException e) {
+            return BackupManifest.newBuilder().setBackupId(id).build();
+        }
+    }
+
+    private Optional<BackupManifest> findBase() throws IOException, InterruptedException {
+        if (catalog.listBackupIds().isEmpty()) {
+            return Optional.empty();
+        }
+        String reason;
+        try {
+            BackupManifest newest = catalog.readManifest(null);
+            if (newest.getLayersCount() >= MAX_LAYER_COUNT) {
+                reason = "the last " + (MAX_LAYER_COUNT - 1) + " were incremental";
+            } else if (newest.getCutsCount() == 0) {
+                reason = "backup " + newest.getBackupId() + " is of an earlier release, and does not name its history";
+            } else {
+                FileCheck.checkLayers(repository, newest.getLayersList());
+                return Optional.of(newest);
+            }
+        } catch (AdminException e) {
+            if (e.getOutcome().getStatus() != OutcomeStatus.OUTCOME_STATUS_REJECTED) {
+                throw e;
+            }
+            reason = e.getOutcome().getReason();
+        }
+        notices.accept("taking a full backup, because " + reason);
+        return Optional.empty();
+    }
+
+    private static AdminException createConflict(String reason) {
+        return new AdminException(Outcomes.createOutcome(OutcomeStatus.OUTCOME_STATUS_ID_CONFLICT, reason));
+    }
+}

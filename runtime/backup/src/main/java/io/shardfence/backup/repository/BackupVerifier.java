@@ -1,0 +1,121 @@
+package io.shardfence.backup.repository;
+
+import io.shardfence.api.admin.AdminException;
+import io.shardfence.api.backup.RowCounter;
+import io.shardfence.protocol.wire.BackupManifest;
+import io.shardfence.protocol.wire.BlobReference;
+import io.shardfence.protocol.wire.PartSummary;
+import io.shardfence.protocol.wire.VerifyItem;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Verifies one share of a backup. A job runs the shares on the servers, and a command without a cluster on its own threads. */
+public final class BackupVerifier {
+    private final Repository repository;
+    private final VerificationRecords records;
+    private final Consumer<String> notices;
+    /** The items that run in one process share the layers that a reader holds. */
+    private final Map<String, BackupReader> readersByBackup = new HashMap<>();
+
+    public BackupVerifier(Repository repository, Consumer<String> notices) {
+        this(repository, new VerificationRecords(repository), notices);
+    }
+
+    BackupVerifier(Repository repository, VerificationRecords records, Consumer<String> notices) {
+        this.repository = repository;
+        this.records = records;
+        this.notices = notices;
+    }
+
+    /** Returns the rows that it has read. Throws an {@link AdminException} that names a missing, truncated, corrupt or foreign file. */
+    public RowCounter verifyItem(VerifyItem item) throws IOException, InterruptedException {
+        BackupManifest manifest =
+                new Catalog(repository).readManifest(item.getSpec().getBackup());
+        RowCounter counter = new RowCounter();
+        if (item.getRecords()) {
+            for (PartSummary part : selectShare(listWhollyReadParts(manifest), item)) {
+                writeRecord(part);
+            }
+            return counter;
+        }
+        List<PartSummary> parts = FileCheck.listParts(repository, manifest.getLayersList());
+        List<PartSummary> share = selectShare(parts, item);
+        FileCheck.checkParts(repository, share);
+        if (item.getSpec().getOnlyNew()) {
+            for (PartSummary part : records.listUnverified(share)) {
+                FileCheck.readPart(repository, part, counter);
+                writeRecord(part);
+            }
+        } else if (!item.getSpec().getQuick()) {
+            try {
+                readRows(manifest, item, counter);
+            } catch (AdminException e) {
+                // A merged read does not tell which part is damaged, and no prune may rely on that one's record.
+                deleteRecords(parts);
+                throw e;
+            }
+        }
+        return counter;
+    }
+
+    private void readRows(BackupManifest manifest, VerifyItem item, RowCounter counter)
+            throws IOException, InterruptedException {
+        BackupReader reader = getReader(manifest);
+        int slicesPerPart = reader.getSlicesPerPart(item.getItemCount());
+        for (int slice = item.getIndex(); slice < slicesPerPart * reader.getPartCount(); slice += item.getItemCount()) {
+            reader.readSlice(slice, slicesPerPart, counter);
+        }
+    }
+
+    private synchronized BackupReader getReader(BackupManifest manifest) throws IOException {
+        BackupReader reader = readersByBackup.get(manifest.getBackupId());
+        if (reader == null) {
+            reader = new BackupReader(repository, manifest);
+            readersByBackup.put(manifest.getBackupId(), reader);
+        }
+        return reader;
+    }
+
+    /** A merged read skips what lies below a part that is not incremental. */
+    private List<PartSummary> listWhollyReadParts(BackupManifest manifest) throws IOException {
+        List<PartSummary> parts = new ArrayList<>();
+        for (BlobReference layer : manifest.getLayersList()) {
+            List<PartSummary> layerParts = FileCheck.listParts(repository, List.of(layer));
+            parts.addAll(layerParts);
+            if (layerParts.stream().anyMatch(part -> !part.getIncremental() && part.getChunksCount() > 0)) {
+                break;
+            }
+        }
+        return parts;
+    }
+
+    private static List<PartSummary> selectShare(List<PartSummary> parts, VerifyItem item) {
+        return IntStream.iterate(item.getIndex(), index -> index < parts.size(), index -> index + item.getItemCount())
+                .mapToObj(parts::get)
+                .toList();
+    }
+
+    private void writeRecord(PartSummary part) {
+        try {
+            records.writeRecord(part);
+        } catch (IOException e) {
+            notices.accept(
+                    "warning: cannot record the verification in the repository, so `verify --new` and `backup prune` will read these files again");
+        }
+    }
+
+    private void deleteRecords(List<PartSummary> parts) throws InterruptedException {
+        try {
+            records.deleteRecords(parts);
+        } catch (IOException e) {
+            notices.accept(
+                    "warning: cannot delete the backup's verification records, so run no `backup prune` before a `backup --full`: "
+                            + e.getMessage());
+        }
+    }
+}

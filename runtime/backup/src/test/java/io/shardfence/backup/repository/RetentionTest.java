@@ -1,0 +1,50 @@
+package io.shardfence.backup.repository;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardfence.protocol.wire.PruneSpec;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RetentionTest {
+    private static final List<String> IDS = createIds(
+            "20251231T230000",
+            "20260130T010000",
+            "20260131T010000",
+            "20260201T010000",
+            "20260201T230000",
+            "20260203T010000",
+            "20260203T020000");
+
+    @Test
+    void eachOptionSelectsItsOwnBackups() {
+        assertThat(selectIndexes(PruneSpec.newBuilder().setKeep(2))).containsExactly(5, 6);
+        assertThat(selectIndexes(PruneSpec.newBuilder()
+                        .setKeepWithinMs(Duration.ofHours(27).toMillis())))
+                .containsExactly(4, 5, 6);
+        assertThat(selectIndexes(PruneSpec.newBuilder().setKeepDaily(3))).containsExactly(2, 4, 6);
+        assertThat(selectIndexes(PruneSpec.newBuilder().setKeepMonthly(2))).containsExactly(2, 6);
+        assertThat(selectIndexes(PruneSpec.newBuilder().setKeepYearly(5))).containsExactly(0, 6);
+    }
+
+    @Test
+    void backupIsKeptIfAnyOptionSelectsIt() {
+        assertThat(selectIndexes(
+                        PruneSpec.newBuilder().setKeep(2).setKeepMonthly(2).setKeepYearly(2)))
+                .containsExactly(0, 2, 5, 6);
+    }
+
+    private static List<Integer> selectIndexes(PruneSpec.Builder spec) {
+        return Retention.selectBackups(IDS, spec.build()).stream()
+                .map(IDS::indexOf)
+                .toList();
+    }
+
+    private static List<String> createIds(String... times) {
+        return IntStream.range(0, times.length)
+                .mapToObj(index -> "0000000" + index + "-" + times[index] + "Z-00000000")
+                .toList();
+    }
+}

@@ -1,0 +1,309 @@
+package io.shardfence.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardfence.checker.OperationType;
+import io.shardfence.fakes.Commands;
+import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.Protos;
+import io.shardfence.protocol.env.Tracer;
+import io.shardfence.protocol.wire.AdminReply;
+import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.BackupSpec;
+import io.shardfence.protocol.wire.BeginRepositoryJobCommand;
+import io.shardfence.protocol.wire.CoordinatorAction;
+import io.shardfence.protocol.wire.Job;
+import io.shardfence.protocol.wire.JobCall;
+import io.shardfence.protocol.wire.JobCalls;
+import io.shardfence.protocol.wire.JobState;
+import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.PruneSpec;
+import io.shardfence.protocol.wire.ShardInfo;
+import io.shardfence.protocol.wire.StatusReply;
+import io.shardfence.raft.RaftOptions;
+import io.shardfence.routing.ClusterClient;
+import io.shardfence.simulator.cluster.ClusterShape;
+import io.shardfence.simulator.cluster.RuleSet;
+import io.shardfence.simulator.cluster.SimulatedCluster;
+import io.shardfence.simulator.cluster.SimulatedNode;
+import io.shardfence.simulator.workload.MemoryRepository;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Backup and prune jobs meet one fault at a chosen stage. The history checker judges every backup's rows. */
+class RepositoryJobTest {
+    private static final int SHARD_COUNT = 12;
+    private static final int SERVER_COUNT = 4;
+    private static final String JOB = "job";
+
+    private final Simulation simulation = new Simulation(
+            1,
+            new ClusterShape(
+                    3, SERVER_COUNT, SHARD_COUNT, 3, 48, SHARD_COUNT, 4, false, 256, 4_096, RaftOptions.DEFAULT),
+            RuleSet.PRODUCTION,
+            64);
+    private final SimulatedCluster cluster = simulation.getCluster();
+    private final MemoryRepository repository = new MemoryRepository(cluster, simulation.getRecorder());
+    private final ClusterClient client = cluster.startClient().client();
+    private final List<JobCalls> sentMessages = new ArrayList<>();
+    private Predicate<JobCall> dropsCall = call -> false;
+
+    @BeforeEach
+    void startCluster() {
+        cluster.addTracer(new Tracer() {
+            @Override
+            public void onCoordinatorAction(
+                    long index, int ordinal, long term, CoordinatorAction action, boolean accepted) {
+                assertThat(action.toByteString().toStringUtf8())
+                        .doesNotContain(MemoryRepository.SECRETS.getKey().toStringUtf8());
+            }
+        });
+        cluster.getNetwork().addFilter((sender, receiver, lane, message) -> {
+            sentMessages.add(message.getJob().getCalls());
+            return message.getJob().getCalls().getCallsList().stream().noneMatch(dropsCall);
+        });
+        simulation.startCluster();
+        simulation.runOperations(OperationType.SET, simulation.getAllKeys());
+    }
+
+    @Test
+    void cutSendsOneMessageToEachServer() {
+        submitBackup(JOB);
+
+        assertThat(awaitEnd(JOB).getState()).isEqualTo(JobState.JOB_STATE_COMMITTED);
+
+        List<Integer> batchSizes = sentMessages.stream()
+                .map(calls -> (int) calls.getCallsList().stream()
+                        .filter(call -> call.getQuery().getBackup().hasTakeCut())
+                        .count())
+                .filter(size -> size > 0)
+                .toList();
+        assertThat(batchSizes).hasSizeLessThanOrEqualTo(SERVER_COUNT);
+        assertThat(batchSizes.stream().mapToInt(Integer::intValue).sum()).isEqualTo(SHARD_COUNT);
+        simulation.checkHistory();
+    }
+
+    @Test
+    void newLeaderGetsTheSecretsFromTheServersAndRepeatsNoUpload() {
+        dropsCall = call -> call.getTask().hasAssembleBackup();
+        submitBackup(JOB);
+        waitForJob(JOB, job -> job.getProgress().getItemsDone() == SHARD_COUNT);
+        simulation.getScheduler().runFor(1_000);
+
+        crashCoordinatorLeader();
+        dropsCall = call -> false;
+
+        assertThat(awaitEnd(JOB).getResult().getBackup().getBackup()).isIn(repository.listPublishedIds());
+        assertThat(repository.getStartedUploadCount()).isEqualTo(SHARD_COUNT);
+        simulation.checkHistory();
+    }
+
+    @Test
+    void failoverDuringTheCutLeavesNoHold() {
+        dropsCall = call -> call.getQuery().getBackup().hasTakeCut();
+        submitBackup(JOB);
+        simulation.waitUntil(
+                "the job holds",
+                () -> !cluster.findCoordinatorLeader()
+                        .orElseThrow()
+                        .getCoordinator()
+                        .getView()
+                        .getHolds()
+                        .isEmpty());
+
+        crashCoordinatorLeader();
+        dropsCall = call -> false;
+
+        assertThat(awaitEnd(JOB).getState()).isEqualTo(JobState.JOB_STATE_COMMITTED);
+        assertThat(simulation.readStatus().getHoldsList()).isEmpty();
+    }
+
+    @Test
+    void jobWhoseSecretsEveryNodeHasLostWaitsForTheRepeatedCommand() {
+        dropsCall = call -> call.getQuery().getBackup().hasUpload();
+        submitBackup(JOB);
+        waitForJob(JOB, job -> job.getStage().equals("uploading"));
+
+        cluster.getAllNodes().forEach(node -> node.getProcess().crash());
+        dropsCall = call -> false;
+        simulation.startCluster();
+        simulation.getScheduler().runFor(60_000);
+        assertThat(simulation.readJob(JOB).getNeedsSecrets()).isTrue();
+        submitBackup(JOB);
+
+        assertThat(awaitEnd(JOB).getState()).isEqualTo(JobState.JOB_STATE_COMMITTED);
+    }
+
+    @Test
+    void jobWithAnExpiredTokenKeepsItsCutUntilAnotherCommandBringsANewOne() {
+        repository.expireToken("old");
+        submitBackupWithToken(JOB, "old");
+        waitForJob(JOB, Job::getHasExpiredToken);
+        simulation.getScheduler().runFor(60_000);
+
+        submitBackupWithToken("later", "new");
+
+        assertThat(awaitEnd(JOB).getResult().getBackup().getBackup()).isEqualTo("backup-00000");
+        assertThat(awaitEnd("later").getState()).isEqualTo(JobState.JOB_STATE_COMMITTED);
+    }
+
+    @Test
+    void abortIsOkBeforeTheCommitAndTooLateAfterIt() {
+        dropsCall = call -> call.getTask().hasAssembleBackup();
+        submitBackup("aborted");
+        waitForJob("aborted", job -> job.getProgress().getItemsDone() == SHARD_COUNT);
+        assertThat(abortJob("aborted")).isEqualTo(OutcomeStatus.OUTCOME_STATUS_OK);
+        repository.recordAbort("aborted");
+
+        dropsCall = call -> call.getTask().hasPublishBackup();
+        submitBackup(JOB);
+        waitForJob(JOB, job -> job.getStage().equals("publishing"));
+        crashCoordinatorLeader();
+        assertThat(abortJob(JOB)).isEqualTo(OutcomeStatus.OUTCOME_STATUS_TOO_LATE);
+        dropsCall = call -> false;
+
+        assertThat(List.of(awaitEnd(JOB).getResult().getBackup().getBackup())).isEqualTo(repository.listPublishedIds());
+    }
+
+    @Test
+    void pruneDeletesItsLoggedListAfterAFailover() {
+        for (String job : List.of("first", "second")) {
+            submitBackup(job);
+            awaitEnd(job);
+        }
+        List<String> ids = repository.listPublishedIds();
+        dropsCall = call -> call.getTask().hasExecutePrune();
+        submitJob(
+                JOB,
+                BeginRepositoryJobCommand.newBuilder()
+                        .setPrune(PruneSpec.newBuilder().setKeep(1)));
+        waitForJob(JOB, job -> job.getStage().equals("deleting"));
+
+        crashCoordinatorLeader();
+        assertThat(abortJob(JOB)).isEqualTo(OutcomeStatus.OUTCOME_STATUS_TOO_LATE);
+        dropsCall = call -> false;
+
+        assertThat(awaitEnd(JOB).getResult().getPrune().getDeletedList()).containsExactly(ids.get(0));
+        assertThat(repository.listPublishedIds()).containsExactly(ids.get(1));
+    }
+
+    @Test
+    void backupFailsIfLiveReplicasConfirmNoPage() {
+        cluster.getNetwork()
+                .addFilter(
+                        (sender, receiver, lane, message) -> !message.getScrub().hasCutPage());
+        submitBackup(JOB);
+        simulation.getScheduler().runFor(150_000);
+
+        assertThat(awaitEnd(JOB).getFailure().getReason()).contains("no second replica has confirmed");
+        assertThat(repository.listPublishedIds()).isEmpty();
+    }
+
+    @Test
+    void shardsWithOneLiveReplicaAreUploadedAndNamedInTheResult() {
+        dropsCall = call -> call.getQuery().getBackup().hasUpload();
+        submitBackup(JOB);
+        waitForJob(JOB, job -> job.getStage().equals("uploading"));
+        simulation.getScheduler().runFor(1_000);
+        List<Integer> deadServers =
+                cluster.getTopology().getShards(0).getReplicasList().subList(0, 2);
+        List<Integer> expectedShards = cluster.getTopology().getShardsList().stream()
+                .filter(shard -> shard.getReplicasList().containsAll(deadServers))
+                .map(ShardInfo::getId)
+                .toList();
+
+        deadServers.forEach(server -> cluster.getNode(server).getProcess().crash());
+        dropsCall = call -> false;
+        simulation.getScheduler().runFor(15_000);
+        simulation.startCluster();
+
+        assertThat(awaitEnd(JOB).getResult().getBackup().getUnconfirmedShardsList())
+                .isEqualTo(expectedShards);
+    }
+
+    @Test
+    void scheduleKeepsItsRecoveryPointThroughFailoversAndPrunes() {
+        long everyMs = 20_000;
+        assertThat(sendRequest(repository.createScheduleRequest("on", everyMs)))
+                .isEqualTo(OutcomeStatus.OUTCOME_STATUS_OK);
+        simulation.waitWhile(() -> {
+            simulation.getScheduler().runFor(100);
+            return simulation.readStatus().getBackupSchedule().getCutTimeUs() == 0
+                    ? Optional.of("the first backup is not published")
+                    : Optional.empty();
+        });
+
+        for (int second = 1; second <= 100; second++) {
+            if (second % 13 == 0) {
+                SimulatedNode node =
+                        (second % 2 == 0 ? cluster.findCoordinatorLeader() : cluster.findShardLeader(0)).orElseThrow();
+                node.getProcess().crash();
+                cluster.getScheduler().schedule(3_000, node::start);
+            }
+            simulation.getScheduler().runFor(1_000);
+            StatusReply status = simulation.readStatus();
+            assertThat(status.getTimeUs() - status.getBackupSchedule().getCutTimeUs())
+                    .isLessThan(1_000 * everyMs);
+        }
+
+        assertThat(repository.listPublishedIds()).hasSizeBetween(1, 3);
+        assertThat(sendRequest(repository.createScheduleRequest("off", 0))).isEqualTo(OutcomeStatus.OUTCOME_STATUS_OK);
+        simulation.getScheduler().runFor(everyMs);
+        int uploadCount = repository.getStartedUploadCount();
+        simulation.getScheduler().runFor(2 * everyMs);
+        assertThat(repository.getStartedUploadCount()).isEqualTo(uploadCount);
+        simulation.checkHistory();
+    }
+
+    private void submitBackup(String job) {
+        submitJob(
+                job,
+                BeginRepositoryJobCommand.newBuilder()
+                        .setBackup(BackupSpec.newBuilder().setMaxPauseMs(200)));
+    }
+
+    private void submitBackupWithToken(String job, String sessionToken) {
+        AdminRequest.Builder request = repository
+                .createRequest(
+                        job, BeginRepositoryJobCommand.newBuilder().setBackup(BackupSpec.getDefaultInstance()), 5_000)
+                .toBuilder();
+        request.getJobSecretsBuilder().setS3SessionToken(sessionToken);
+        assertThat(sendRequest(request.build())).isEqualTo(OutcomeStatus.OUTCOME_STATUS_OK);
+    }
+
+    private void submitJob(String job, BeginRepositoryJobCommand.Builder spec) {
+        assertThat(sendRequest(repository.createRequest(job, spec, 30_000))).isEqualTo(OutcomeStatus.OUTCOME_STATUS_OK);
+    }
+
+    private OutcomeStatus abortJob(String job) {
+        return sendRequest(AdminRequest.newBuilder()
+                .setCommand(Commands.createAbort("abort-" + job, job, false))
+                .build());
+    }
+
+    private OutcomeStatus sendRequest(AdminRequest request) {
+        AdminReply reply = simulation.awaitResult(done -> client.sendAdminRequest(request, 30_000, done));
+        return Outcomes.getOutcome(reply).getStatus();
+    }
+
+    private void crashCoordinatorLeader() {
+        cluster.findCoordinatorLeader().orElseThrow().getProcess().crash();
+    }
+
+    private Job awaitEnd(String job) {
+        waitForJob(job, Job::hasEndTimeUs);
+        return simulation.readJob(job);
+    }
+
+    private void waitForJob(String id, Predicate<Job> condition) {
+        simulation.waitWhile(() -> {
+            simulation.getScheduler().runFor(50);
+            Job job = simulation.readJob(id);
+            return condition.test(job) ? Optional.empty() : Optional.of(Protos.formatMessage(job));
+        });
+    }
+}
