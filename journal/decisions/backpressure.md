@@ -34,6 +34,8 @@ a slice of 2 ms followed each iteration, however long that was, so one round ove
 
 A closed-loop client's backlog is now served, not refused. So latency stays high until the burst's 300,000 writes are done.
 
+**Just after a start,** 120 connections sent 200,000 writes without retries, with 1,000 in flight each, at a load average above 100. Before, 135,000 failed. Now none did in two runs, and 9 in a third, for lack of a reachable leader.
+
 ## The Java client
 
 **The guess was stack traces,** which 12 of 20 samples showed. Without them the client still acknowledged 1,229 writes a second, of a peak of 45,000. Whole seconds completed exactly one send window for each server.

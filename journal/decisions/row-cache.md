@@ -39,6 +39,8 @@ So it halves the CPU time of a read, and **throughput did not rise**: the event 
 The loop's profile is flat. Of a skewed read: the RESP connection and its send 36%, the routing client's reply 12%, the shard's dispatch 10%, the cache 8%, misses 7%, and the shard's reply 8%.
 The reflective check for unknown fields took 5%, and is now a direct one. More needs several loops, or local reads that build no messages.
 
+On real processes, 52,000 checked operations, 90% of them reads, ran through two reshards, a pause and a `kill -9` of all servers. No read was stale, and every row was right afterwards.
+
 ## Cost
 
 An eighth of the store's budget, taken from the block cache, and at most a quarter of the heap limit, because the JVM limits direct buffers to that limit. Pages are allocated as rows are read. A write costs a hash, and one cache line once the cache has rows.
