@@ -149,7 +149,8 @@ final class RowCache {
             long entry = index.get(entryIndex);
             if ((entry & TAG_MASK) != (hash & TAG_MASK) || getPosition(entry) < minValidPosition) {
                 continue;
-            } else if (!loadRecord(getPosition(entry))) {
+            }
+            if (!loadRecord(getPosition(entry))) {
                 index.put(entryIndex, 0);
             } else if (Arrays.equals(
                     record, HEADER_BYTES, HEADER_BYTES + recordView.getInt(KEY_LENGTH_OFFSET), key, 0, key.length)) {
@@ -200,7 +201,7 @@ final class RowCache {
         }
         pages[pageIndex].put((int) (position % PAGE_BYTES), record, 0, byteCount);
         endPosition =
-                position + (byteCount + RECORD_ALIGNMENT_BYTES - 1) / RECORD_ALIGNMENT_BYTES * RECORD_ALIGNMENT_BYTES;
+                (position + byteCount + RECORD_ALIGNMENT_BYTES - 1) / RECORD_ALIGNMENT_BYTES * RECORD_ALIGNMENT_BYTES;
         minValidPosition = Math.max(minValidPosition, endPosition - ringBytes);
         return (position / RECORD_ALIGNMENT_BYTES) << TAG_BITS | (hash & TAG_MASK);
     }
