@@ -16,7 +16,7 @@ A model checked each on 0.6.0.
 | A mount is lost just before the manifest is written | Already fixed: the manifest is written between two reads of the header, and read back. `RepositoryFaultTest` unmounts at every store call. | Reading |
 | `audit` into a full disk exits 0 | Already fixed for every command: it exits 1. | Running, into `/dev/full` |
 | A signal during a backup's cut leaves pins | Already fixed: `BackupCut.runAttempt` collects the replicas however it ends. `RepositoryBackupTest.interruptedCutLeavesNoRowsPinned` covers it. | Reading |
-| Parallel snapshots of 1,000 shards time out | Not reproduced, and the cause is unknown. See below. | Running |
+| Parallel snapshots of 1,000 shards time out | Not reproduced then; see below. It was later [reproduced and fixed](../bugs/parallel-snapshots.md). | Running |
 | The manual says that a hold never expires | Corrected: a backup's does, and one with `release_after_ms`. | Reading |
 | The backup routes report an unknown outcome as `rejected` | Already fixed: it is `retryable`, with status 409. | Reading |
 | Their ids are per node, and not every command has `--id` | The ids are recorded at the coordinators. The manual now names the commands that take none. | Reading |

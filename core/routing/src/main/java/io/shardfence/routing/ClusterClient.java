@@ -49,6 +49,7 @@ public final class ClusterClient implements Endpoint {
     private final ShardQueries queries;
     private final ScanCursors scanCursors;
     private final SharedStatusReads statusReads;
+    private final SnapshotSlots snapshotSlots;
     private @Nullable ObservedEntries observedEntries;
     private final ClientHistory history;
 
@@ -62,6 +63,7 @@ public final class ClusterClient implements Endpoint {
         health = new PeerHealth(env.scheduler());
         admin = new AdminRequests(env, health);
         statusReads = new SharedStatusReads(admin);
+        snapshotSlots = new SnapshotSlots(env.scheduler());
         topology = new TopologyCache(env, admin, seed);
         history = new ClientHistory(env, topology::requestRefresh);
         RouteTable routes = new RouteTable(env, topology, admin);
@@ -273,13 +275,13 @@ public final class ClusterClient implements Endpoint {
 
     /** Streams a snapshot of {@code shard}, if an acknowledged stop is in effect. {@code timeoutMs} is per request. */
     public void streamSnapshot(int shard, long timeoutMs, SnapshotSink sink) {
-        new SnapshotStream(env, statusReads, queries, shard, timeoutMs, sink).start();
+        new SnapshotStream(env, statusReads, queries, snapshotSlots, shard, timeoutMs, sink).start();
     }
 
     /** As {@link #streamSnapshot}, of the cut that {@code cutQuery} names and {@code node} has pinned. */
     public void streamCut(
             int node, BackupQuery cutQuery, SnapshotSink.Header header, long timeoutMs, SnapshotSink sink) {
-        new SnapshotStream(env, statusReads, queries, header.shard(), timeoutMs, sink)
+        new SnapshotStream(env, statusReads, queries, snapshotSlots, header.shard(), timeoutMs, sink)
                 .startAtCut(node, cutQuery, header);
     }
 

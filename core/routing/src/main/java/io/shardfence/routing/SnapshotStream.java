@@ -27,23 +27,27 @@ final class SnapshotStream {
     private final Environment env;
     private final SharedStatusReads statusReads;
     private final ShardQueries queries;
+    private final SnapshotSlots slots;
     private final int shard;
     private final long timeoutMs;
     private final SnapshotSink sink;
     private @Nullable QueryResult cut;
     private @Nullable PagePipeline pages;
+    private Runnable releaseOpeningSlot = () -> {};
     private boolean closed;
 
     SnapshotStream(
             Environment env,
             SharedStatusReads statusReads,
             ShardQueries queries,
+            SnapshotSlots slots,
             int shard,
             long timeoutMs,
             SnapshotSink sink) {
         this.env = env;
         this.statusReads = statusReads;
         this.queries = queries;
+        this.slots = slots;
         this.shard = shard;
         this.timeoutMs = timeoutMs;
         this.sink = sink;
@@ -63,7 +67,7 @@ final class SnapshotStream {
                         OutcomeStatus.OUTCOME_STATUS_REJECTED,
                         "no acknowledged stop is in effect; run `shardfence stop` first");
             } else {
-                openSnapshot(status);
+                slots.acquireForOpening(slot -> openSnapshot(status, slot));
             }
         });
     }
@@ -80,7 +84,8 @@ final class SnapshotStream {
                 }));
     }
 
-    private void openSnapshot(StatusReply statusBefore) {
+    private void openSnapshot(StatusReply statusBefore, SnapshotSlots.Slot slot) {
+        releaseOpeningSlot = slot::release;
         ShardQuery.Builder query = createQuery().setOpenSnapshot(OpenSnapshot.getDefaultInstance());
         queries.sendToLeader(query, timeoutMs, requireOk(opened -> {
             cut = opened;
@@ -132,6 +137,7 @@ final class SnapshotStream {
         pages = new PagePipeline(
                 env.scheduler(), (pageIndex, onPage) -> readPage(opened, pageIndex, onPage), sink, this::closeSnapshot);
         pages.requestPages();
+        releaseOpeningSlot.run();
     }
 
     private void readPage(QueryResult opened, long pageIndex, Consumer<ShardQueryReply> onPage) {
@@ -139,7 +145,15 @@ final class SnapshotStream {
                 .setReadSnapshot(ReadSnapshot.newBuilder()
                         .setSnapshotId(opened.reply().getSnapshotId())
                         .setPageIndex(pageIndex));
-        queries.sendToNode(opened.node(), query, timeoutMs, requireOk(result -> onPage.accept(result.reply())));
+        slots.acquireForPage(slot -> {
+            if (closed) {
+                slot.release();
+                return;
+            }
+            // The stream requests its next page before the release, so that no new stream takes its slot.
+            Consumer<QueryResult> onResult = requireOk(result -> onPage.accept(result.reply()));
+            queries.sendToNode(opened.node(), query, timeoutMs, onResult.andThen(result -> slot.release()));
+        });
     }
 
     private void readStatus(Consumer<StatusReply> callback) {
@@ -184,6 +198,7 @@ final class SnapshotStream {
     /** The shard also closes an idle snapshot by itself, so this message may be lost. */
     private void closeSnapshot() {
         closed = true;
+        releaseOpeningSlot.run();
         if (pages != null) {
             pages.close();
         }
