@@ -171,12 +171,17 @@ public final class DirectiveSender {
         });
     }
 
-    /** Sends every changed list, and returns the sequence number that each lagging shard has yet to acknowledge. */
+    /** Returns the sequence number that each lagging shard has yet to acknowledge, also of a list that waits to be sent. */
     public Int2LongLinkedOpenHashMap collectUnacknowledged() {
-        changedShards.addAll(lazyShards);
-        sendLists(changedShards.size());
+        lazyShards.forEach(this::markChanged);
         Int2LongLinkedOpenHashMap sequences = new Int2LongLinkedOpenHashMap();
         unacknowledgedShards.forEach(shard -> sequences.put(shard, getChannel(shard).sequence));
+        // Sending them here would occupy a new leader of 10,000 shards for longer than its failure timeout.
+        changedShards.forEach(shard -> {
+            if (context.state().membership.getStatus(shard) != ShardStatus.SHARD_STATUS_FORMING) {
+                sequences.put(shard, getChannel(shard).sequence + 1);
+            }
+        });
         return sequences;
     }
 
