@@ -67,7 +67,7 @@ Read and left as they are:
 - A copy's detour sorts all nodes, but only after its link has been silent for seconds.
 - A reconnection needs a queued message and has a backoff. The TLS handshakes of hundreds of servers still run on the coordinator's thread, without a limit.
 - A round of health probes sends one message to each shard in one turn, and repeats it to all replicas of the silent ones. It runs only for an operator's check, one round at a time.
-- Each tick of the leader visits all shards, and each topology is sent whole. Deltas and reports that are batched by server remain to be built.
+- Each tick of the leader visits all shards, and each topology is sent whole. [A later entry](large-clusters.md) adds deltas, and batches reports and probes by server.
 
 ## On real processes
 

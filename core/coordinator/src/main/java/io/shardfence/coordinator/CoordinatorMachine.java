@@ -182,6 +182,7 @@ final class CoordinatorMachine implements StateMachine, LocalReplica {
         if (state != null && state.getTopology().getVersion() != topologyVersion) {
             host.env().version().activateVersion(Topologies.getClusterVersion(state.getTopology()));
             topologyVersion = state.getTopology().getVersion();
+            state.membership.getRecentTopologies().addTopology(state.getTopology());
             host.reports().setChunkCount(state.getTopology().getChunkCount());
             host.topologyListener().accept(state);
             replica.setTargetMembers(Membership.getMembers(state.getTopology(), NodeRole.NODE_ROLE_COORDINATOR), 0);

@@ -267,11 +267,10 @@ public final class CoordinatorNode implements Endpoint {
             case ADMIN_REQUEST -> router.onRequest(peer, message.getAdminRequest());
             case ADMIN_REPLY -> router.onReply(peer, message.getAdminReply());
             case SHARD_REPORT -> inbox.submitReport(peer, message.getShardReport());
+            case SHARD_REPORT_BATCH ->
+                message.getShardReportBatch().getReportsList().forEach(report -> inbox.submitReport(peer, report));
             case SERVER_HEARTBEAT -> inbox.submitHeartbeat(peer, message.getServerHeartbeat(), false);
-            case HEALTH_PROBE_REPLY ->
-                prober.onReply(
-                        message.getHealthProbeReply().getRoundId(),
-                        message.getHealthProbeReply().getHealth());
+            case HEALTH_PROBE_REPLY -> prober.onReply(message.getHealthProbeReply());
             case TOKEN_REDEMPTION -> onTokenRedemption(peer, message.getTokenRedemption());
             case RECOVERY -> recovery.onMessage(peer, message.getRecovery());
             case JOB -> onJobMessage(peer, message.getJob());

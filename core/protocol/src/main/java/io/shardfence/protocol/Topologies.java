@@ -20,6 +20,7 @@ import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
@@ -201,7 +202,15 @@ public final class Topologies {
     public static boolean haveSamePlacement(Topology first, Topology second) {
         return first.getVersion() == second.getVersion()
                 || (first.getChunkCount() == second.getChunkCount()
-                        && listNodeSets(first).equals(listNodeSets(second)));
+                        && first.getShardsCount() == second.getShardsCount()
+                        && listNodeIds(first).equals(listNodeIds(second))
+                        && IntStream.range(0, first.getShardsCount())
+                                .allMatch(shard -> haveSameReplicas(first.getShards(shard), second.getShards(shard))));
+    }
+
+    /** An unchanged shard is the same instance in both topologies, so {@code equals} answers at once for nearly all. */
+    private static boolean haveSameReplicas(ShardInfo first, ShardInfo second) {
+        return first.equals(second) || listReplicaSets(first).equals(listReplicaSets(second));
     }
 
     /** Returns a hash of what {@link #haveSamePlacement} compares, which is the same in every process. */
@@ -213,11 +222,17 @@ public final class Topologies {
 
     private static List<List<Integer>> listNodeSets(Topology topology) {
         return Stream.concat(
-                        Stream.of(topology.getNodesList().stream()
-                                .map(NodeInfo::getId)
-                                .toList()),
-                        topology.getShardsList().stream()
-                                .flatMap(shard -> Stream.of(shard.getReplicasList(), shard.getTargetReplicasList())))
+                        Stream.of(listNodeIds(topology)),
+                        topology.getShardsList().stream().flatMap(shard -> listReplicaSets(shard).stream()))
+                .toList();
+    }
+
+    private static List<Integer> listNodeIds(Topology topology) {
+        return topology.getNodesList().stream().map(NodeInfo::getId).sorted().toList();
+    }
+
+    private static List<List<Integer>> listReplicaSets(ShardInfo shard) {
+        return Stream.of(shard.getReplicasList(), shard.getTargetReplicasList())
                 .map(nodes -> nodes.stream().sorted().toList())
                 .toList();
     }

@@ -1,6 +1,7 @@
 package io.shardfence.routing;
 
 import io.shardfence.protocol.Topologies;
+import io.shardfence.protocol.TopologyDeltas;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.NodeInfo;
@@ -73,19 +74,26 @@ final class TopologyCache {
             return;
         }
         refreshing = true;
+        Topology known = topology;
         AdminRequest request = AdminRequest.newBuilder()
                 .setTopology(TopologyQuery.getDefaultInstance())
-                .setKnownTopologyVersion(topology.getVersion())
-                .setKnownTopologyLeadershipId(topology.getLeadershipId())
+                .setKnownTopologyVersion(known.getVersion())
+                .setKnownTopologyLeadershipId(known.getLeadershipId())
                 .build();
         admin.sendRequest(request, REFRESH_TIMEOUT_MS, reply -> {
             refreshing = false;
             nextRefreshMs = env.scheduler().getNowMs() + REFRESH_INTERVAL_MS;
-            if (reply.getTopology().getVersion() <= topology.getVersion()) {
+            Topology offered = reply.hasTopologyDeltas()
+                    ? TopologyDeltas.applyDeltas(
+                            known, reply.getTopologyDeltas().getDeltasList())
+                    : reply.getTopology();
+            if (offered.getVersion() <= topology.getVersion()) {
                 unchangedRefreshListener.run();
             }
-            setTopology(reply.getTopology());
-            if (reply.hasTopology() && !reply.getTopology().equals(topology) && !topology.equals(nodeTopology)) {
+            setTopology(offered);
+            if ((reply.hasTopology() || reply.hasTopologyDeltas())
+                    && !offered.equals(topology)
+                    && !topology.equals(nodeTopology)) {
                 olderReplyListener.run();
             }
         });

@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 /** Sends a shard leader's reports, on the occasions that {@link ShardReport} lists. */
 final class Reporter {
     private static final long PROGRESS_INTERVAL_MS = 100;
-    private static final long BROADCAST_INTERVAL_MS = 1_000;
     private static final long MIN_BROADCAST_GROWTH_BYTES = 1 << 20;
     private static final long MIN_BROADCAST_GROWTH_PERCENT = 1;
 
@@ -31,6 +30,7 @@ final class Reporter {
     private final Supplier<LoadReport> loadReports;
     private final DeferredTask report;
     private final HotChunks hotChunks;
+    private boolean isRequested;
     private long reportNumber;
     private long lastReportMs;
     private long nextBroadcastMs = Long.MIN_VALUE;
@@ -53,12 +53,13 @@ final class Reporter {
     }
 
     void requestReport() {
+        isRequested = true;
         report.request();
     }
 
     void requestBroadcast() {
         nextBroadcastMs = Long.MIN_VALUE;
-        report.request();
+        requestReport();
     }
 
     /** Records the version of the topology from which the replica has its target members. */
@@ -89,11 +90,14 @@ final class Reporter {
         lastReportMs = server.getNowMs();
         ShardReport.Builder builder = createReport();
         List<Integer> coordinators = server.directory().getCoordinators();
+        // A report that an event has caused does not wait for the end of the turn.
+        boolean isPeriodic = !isRequested && lastReportMs >= nextBroadcastMs;
+        isRequested = false;
         if (lastReportMs >= nextBroadcastMs || hasOutgrownChunkSizes(builder.getByteCount())) {
             broadcastByteCount = builder.getByteCount();
-            // The jitter keeps the shards of one server from computing their chunk sizes in the same turn.
-            nextBroadcastMs =
-                    lastReportMs + BROADCAST_INTERVAL_MS - server.env().random().nextLong(BROADCAST_INTERVAL_MS / 5);
+            if (lastReportMs >= nextBroadcastMs) {
+                nextBroadcastMs = server.reports().reserveReportTime();
+            }
             builder.setChunkSizes(state.getSamples().computeSizes().toBuilder()
                     .setChunkCount(state.getFence().getChunkCount())
                     .addAllHottestChunks(hotChunks.collectHottest(state.getSpace(), lastReportMs))
@@ -105,6 +109,10 @@ final class Reporter {
             }
         } else if (state.isInitialized()) {
             coordinators = List.of(state.getFence().getCoordinatorNode());
+        }
+        if (isPeriodic && builder.getCopiesCount() == 0) {
+            server.reports().addReport(builder.build());
+            return;
         }
         Envelope message = Envelope.newBuilder().setShardReport(builder).build();
         coordinators.forEach(node -> server.env().network().send(node, Lane.CONTROL, message));

@@ -19,6 +19,7 @@ record ServerContext(
         TableTransfers transfers,
         Pacer pacer,
         ShardDirectory directory,
+        ReportBatcher reports,
         ClientReplies replies,
         BackupWork backupWork,
         TableBuilds tableBuilds,

@@ -4,6 +4,7 @@ import io.shardfence.protocol.CoordinatorTokens;
 import io.shardfence.protocol.NodeHistory;
 import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.Topologies;
+import io.shardfence.protocol.TopologyDeltas;
 import io.shardfence.protocol.Verification;
 import io.shardfence.protocol.env.BackupWorkers;
 import io.shardfence.protocol.env.DamagedStores;
@@ -27,8 +28,6 @@ import io.shardfence.protocol.wire.DataRequest;
 import io.shardfence.protocol.wire.Directive;
 import io.shardfence.protocol.wire.DiskReport;
 import io.shardfence.protocol.wire.Envelope;
-import io.shardfence.protocol.wire.HealthProbe;
-import io.shardfence.protocol.wire.HealthProbeReply;
 import io.shardfence.protocol.wire.HistoryStatus;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.Operation;
@@ -85,6 +84,7 @@ public final class ServerNode implements Endpoint {
     private final RetainedShards retainedShards;
     private Consumer<Topology> topologyListener = topology -> {};
     private List<Integer> savedCoordinators = List.of();
+    private List<Integer> assignedShards = List.of();
     private int unsavedTopologyCount;
     private boolean hasReplacedStores;
     private long coordinatorHeartbeatTimeMs;
@@ -114,6 +114,7 @@ public final class ServerNode implements Endpoint {
                 raftHost.getTransfers(),
                 raftHost.getPacer(),
                 directory,
+                new ReportBatcher(env.withNetwork(coordinatorLinks), directory),
                 new ClientReplies(env.withNetwork(relayedClients)),
                 backupWork,
                 new TableBuilds(env, stateStore, backupWork.getSecrets()),
@@ -298,7 +299,7 @@ public final class ServerNode implements Endpoint {
             }
             case RECOVERY -> recoveryResponder.onMessage(peer, message.getRecovery());
             case JOB -> jobWorker.onMessage(peer, message.getJob());
-            case HEALTH_PROBE -> onHealthProbe(peer, message.getHealthProbe());
+            case HEALTH_PROBE -> HealthResponder.answerProbe(server, raftHost, peer, message.getHealthProbe());
             case TOKEN_REDEMPTION -> onTokenRedemption(peer, message.getTokenRedemption());
             case FORMATION_PERMIT -> raftHost.onFormationPermit(message.getFormationPermit());
             case DATA_RELAY -> relayedClients.onRelay(peer, message.getDataRelay(), this::onMessage);
@@ -340,13 +341,7 @@ public final class ServerNode implements Endpoint {
     }
 
     private Optional<List<Integer>> findAssignedShards() {
-        return Optional.of(getTopology())
-                .filter(known -> known.getVersion() > 0)
-                .map(known -> known.getShardsList().stream()
-                        .filter(shard ->
-                                shard.getReplicasList().contains(server.env().nodeId()))
-                        .map(ShardInfo::getId)
-                        .toList());
+        return getTopology().getVersion() > 0 ? Optional.of(assignedShards) : Optional.empty();
     }
 
     private void onDataRequest(int peer, DataRequest request) {
@@ -455,15 +450,8 @@ public final class ServerNode implements Endpoint {
         }
     }
 
-    private void onHealthProbe(int peer, HealthProbe probe) {
-        HealthProbeReply.Builder reply = HealthProbeReply.newBuilder().setRoundId(probe.getRoundId());
-        raftHost.probeMembers(
-                probe.getShard(),
-                health -> server.send(
-                        peer, Lane.CONTROL, Envelope.newBuilder().setHealthProbeReply(reply.setHealth(health))));
-    }
-
-    private void onCoordinatorHeartbeat(int coordinator, CoordinatorHeartbeat heartbeat) {
+    private void onCoordinatorHeartbeat(int coordinator, CoordinatorHeartbeat received) {
+        CoordinatorHeartbeat heartbeat = TopologyDeltas.expandDeltas(received, getTopology());
         coordinatorHeartbeatTimeMs = server.getNowMs();
         if (heartbeat.getFromLeader()) {
             recoveryResponder.onLeaderHeartbeat(coordinator);
@@ -506,6 +494,10 @@ public final class ServerNode implements Endpoint {
     }
 
     private void publishTopology() {
+        assignedShards = getTopology().getShardsList().stream()
+                .filter(shard -> shard.getReplicasList().contains(server.env().nodeId()))
+                .map(ShardInfo::getId)
+                .toList();
         verification.setTopology(getTopology());
         server.env().network().setNodes(getTopology().getNodesList());
         topologyListener.accept(getTopology());

@@ -45,6 +45,7 @@ final class ScriptedServer {
         TableTransfers transfers = new TableTransfers(env.transferThread(), store.getTableFiles(), pacer);
         pacer.start(rate -> {});
         transfers.start();
+        ShardDirectory directory = new ShardDirectory(topology);
         context = new ServerContext(
                 env,
                 ShardRules.DEFAULT,
@@ -52,7 +53,8 @@ final class ScriptedServer {
                 new FakeSavedRows(new FakeDisk(scheduler), scheduler.createProcess()),
                 transfers,
                 pacer,
-                new ShardDirectory(topology),
+                directory,
+                new ReportBatcher(env, directory),
                 new ClientReplies(env),
                 new BackupWork(env.scheduler()),
                 new TableBuilds(env, store, new JobSecrets(env.scheduler())),

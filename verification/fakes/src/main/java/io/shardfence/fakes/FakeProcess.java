@@ -66,7 +66,7 @@ public final class FakeProcess implements Scheduler {
 
     @Override
     public <T> void computeInBackground(Supplier<T> computation, Consumer<T> callback) {
-        schedule(scheduler.getComputationDurationMs(), () -> callback.accept(computation.get()));
+        schedule(scheduler.getComputationDurationMs(), () -> callback.accept(scheduler.runComputation(computation)));
     }
 
     /** Models a busy thread: input that arrives within {@code delayUs} is handled before a deferred task runs. */

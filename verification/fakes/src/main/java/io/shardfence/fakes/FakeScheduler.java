@@ -2,9 +2,12 @@ package io.shardfence.fakes;
 
 import io.shardfence.protocol.env.Scheduler;
 import io.shardfence.protocol.env.UnsupportedVersionException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -31,6 +34,7 @@ public final class FakeScheduler implements Scheduler {
     private long nextSequence;
     private long eventCount;
     private long traceHash;
+    private BiConsumer<@Nullable FakeProcess, Runnable> turnRunner = (process, task) -> task.run();
 
     public FakeScheduler(long seed) {
         random = new SplittableRandom(seed);
@@ -75,8 +79,20 @@ public final class FakeScheduler implements Scheduler {
         schedule(computationDurationMs, () -> callback.accept(computation.get()));
     }
 
+    /** {@code runner} gets each event with its process, and must run it once. A background computation is a nested call without a process. */
+    public void setTurnRunner(BiConsumer<@Nullable FakeProcess, Runnable> runner) {
+        turnRunner = runner;
+    }
+
     public void setComputationDurationMs(long durationMs) {
         computationDurationMs = durationMs;
+    }
+
+    /** A background computation runs within an event of its process, but is not part of that turn. */
+    <T> T runComputation(Supplier<T> computation) {
+        List<T> results = new ArrayList<>();
+        turnRunner.accept(null, () -> results.add(computation.get()));
+        return results.get(0);
     }
 
     long getComputationDurationMs() {
@@ -149,9 +165,9 @@ public final class FakeScheduler implements Scheduler {
         return false;
     }
 
-    private static void runTask(Runnable task, @Nullable FakeProcess process) {
+    private void runTask(Runnable task, @Nullable FakeProcess process) {
         try {
-            task.run();
+            turnRunner.accept(process, task);
         } catch (DiskFailureException expected) {
             // The store has crashed its process. The exception only unwinds that process's stack.
         } catch (UnsupportedVersionException e) {

@@ -163,7 +163,8 @@ final class CoordinatorLossRun implements Tracer {
         isStopAcknowledged = isStop;
         abortedJob = isStop ? abortedJob : job;
         // For a while the coordinators hear only the shards that cannot show them their loss.
-        FakeNetwork.MessageFilter dropReports = RecoveryScript.createReportFilter(shard -> shard < ignorantCount);
+        FakeNetwork.MessageFilter dropReports =
+                RecoveryScript.createReportFilter(cluster.getNetwork(), shard -> shard < ignorantCount);
         cluster.getNetwork().addFilter(dropReports);
         scheduler.schedule(random.nextInt(8_000), () -> cluster.getNetwork().removeFilter(dropReports));
         return true;
@@ -182,7 +183,8 @@ final class CoordinatorLossRun implements Tracer {
 
     /** The outdated coordinators hear only {@code shard}, and end its moves by an abort or their timeout. */
     private void abortBeforeReports(String job, int shard) {
-        FakeNetwork.MessageFilter dropReports = RecoveryScript.createReportFilter(reporter -> reporter == shard);
+        FakeNetwork.MessageFilter dropReports =
+                RecoveryScript.createReportFilter(cluster.getNetwork(), reporter -> reporter == shard);
         cluster.getNetwork().addFilter(dropReports);
         scheduler.runFor(random.nextInt(10_000));
         if (random.nextBoolean()) {

@@ -10,6 +10,7 @@ import io.shardfence.coordinator.state.CoordinatorProbe;
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeDisk;
 import io.shardfence.fakes.FakeNetwork;
+import io.shardfence.protocol.TopologyDeltas;
 import io.shardfence.protocol.wire.AddShardsCommand;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.BackupEvent;
@@ -196,8 +197,8 @@ class CoordinatorRecoveryTest {
         script = new RecoveryScript(1, ClusterShape.createStopped(4, 3, 16, 3, 4), rules);
         cluster = script.getCluster();
         script.requireOk(Commands.createStart("start"));
-        FakeNetwork.MessageFilter filter = (sender, receiver, lane, message) ->
-                !message.getCoordinatorHeartbeat().hasTopology()
+        FakeNetwork.MessageFilter filter =
+                (sender, receiver, lane, message) -> !TopologyDeltas.carriesTopology(message.getCoordinatorHeartbeat())
                         && message.getDirective().getShard() == 0;
         cluster.getNetwork().addFilter(filter);
         rules.isDue = true;

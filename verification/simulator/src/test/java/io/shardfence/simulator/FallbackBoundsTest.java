@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeNetwork;
+import io.shardfence.protocol.TopologyDeltas;
 import io.shardfence.protocol.wire.AddShardsCommand;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.ClusterHealthQuery;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.TokenRedemption;
@@ -76,7 +78,9 @@ class FallbackBoundsTest {
     @Test
     void resentDirectivesHaveAFixedRate() {
         startCluster(10, 1_000);
-        cluster.getNetwork().addFilter((sender, receiver, lane, message) -> !message.hasShardReport());
+        cluster.getNetwork()
+                .addFilter((sender, receiver, lane, message) ->
+                        !message.hasShardReport() && !message.hasShardReportBatch());
         SimulatedNode previousLeader = getLeader();
         List<Envelope> directives = new ArrayList<>();
         previousLeader.getProcess().crash();
@@ -96,12 +100,14 @@ class FallbackBoundsTest {
     void topologyIsSentInSeveralTurnsAndRepeatedWithBackoff() {
         startCluster(200, 400);
         Map<Long, Integer> byteCountsByTimeUs = new TreeMap<>();
+        Map<Long, Integer> messageCountsByTimeUs = new TreeMap<>();
         List<Long> sendTimesMs = new ArrayList<>();
         cluster.getNetwork().addFilter((sender, receiver, lane, message) -> {
-            if (!message.getCoordinatorHeartbeat().hasTopology()) {
+            if (!TopologyDeltas.carriesTopology(message.getCoordinatorHeartbeat())) {
                 return true;
             }
             byteCountsByTimeUs.merge(simulation.getScheduler().getNowUs(), message.getSerializedSize(), Integer::sum);
+            messageCountsByTimeUs.merge(simulation.getScheduler().getNowUs(), 1, Integer::sum);
             if (receiver == COORDINATOR_COUNT + 1) {
                 sendTimesMs.add(simulation.getScheduler().getNowMs());
             }
@@ -117,7 +123,69 @@ class FallbackBoundsTest {
         simulation.getScheduler().runFor(15_000);
 
         assertThat(byteCountsByTimeUs.values()).allMatch(byteCount -> byteCount < 1_100_000);
+        assertThat(messageCountsByTimeUs.values()).allMatch(messageCount -> messageCount <= 32);
         assertThat(sendTimesMs).hasSizeBetween(3, 5);
+    }
+
+    @Test
+    void cleanupUnderANewLeaderSendsItsDirectivesInSeveralTurns() {
+        startCluster(10, 1_000);
+        Map<Long, Integer> directiveCountsByTimeUs = new TreeMap<>();
+        cluster.getNetwork().addFilter((sender, receiver, lane, message) -> {
+            directiveCountsByTimeUs.merge(
+                    simulation.getScheduler().getNowUs(), message.hasDirective() ? 1 : 0, Integer::sum);
+            return true;
+        });
+        getLeader().getProcess().crash();
+
+        simulation.requireOutcome(Commands.createStop("stop", "audit", true), OUTCOME_STATUS_OK);
+
+        assertThat(directiveCountsByTimeUs.values()).allMatch(directiveCount -> directiveCount <= 32 * 3);
+        assertThat(directiveCountsByTimeUs.values().stream()
+                        .mapToInt(Integer::intValue)
+                        .sum())
+                .isGreaterThanOrEqualTo(1_000);
+    }
+
+    @Test
+    void changeOfOneNodeCostsEachServerOneSmallMessage() {
+        startCluster(10, 200);
+        List<Envelope> updates =
+                recordMessages(message -> TopologyDeltas.carriesTopology(message.getCoordinatorHeartbeat()));
+
+        simulation.requireOutcome(Commands.createMaintenance("maintenance", "server-4", 1), OUTCOME_STATUS_OK);
+        simulation.getScheduler().runFor(200);
+
+        assertThat(updates).hasSize(10).allMatch(message -> message.getSerializedSize() < 400);
+        assertThat(listServers())
+                .allMatch(server -> server.getTopology().equals(getLeader().getTopology()));
+    }
+
+    @Test
+    void idleShardsOfAServerShareTheirReportMessages() {
+        startCluster(10, 200);
+        List<Envelope> reports = recordMessages(message -> message.hasShardReport() || message.hasShardReportBatch());
+
+        simulation.getScheduler().runFor(4_000);
+
+        assertThat(reports).hasSizeLessThanOrEqualTo(2 * 5 * 10 * COORDINATOR_COUNT);
+        assertThat(simulation.readStatus().getServingShardCount()).isEqualTo(200);
+    }
+
+    @Test
+    void healthCheckCostsEachServerOneProbe() {
+        startCluster(10, 200);
+        List<Envelope> messages = recordMessages(message -> message.hasHealthProbe() || message.hasHealthProbeReply());
+
+        AdminReply reply = simulation.requireReply(callback -> simulation
+                .getOperator()
+                .sendRequest(
+                        AdminRequest.newBuilder().setClusterHealth(ClusterHealthQuery.getDefaultInstance()),
+                        5_000,
+                        callback));
+
+        assertThat(reply.getClusterHealth().getOk()).isTrue();
+        assertThat(messages).hasSize(2 * 10);
     }
 
     @Test
@@ -140,14 +208,21 @@ class FallbackBoundsTest {
     }
 
     @Test
-    void topologyIsNotSentToAClientThatHasIt() {
+    void clientGetsOnlyThePartOfTheTopologyThatItLacks() {
         startCluster(3, 1);
+        Topology previous = getLeader().getTopology();
+        simulation.requireOutcome(Commands.createMaintenance("maintenance", "server-4", 1), OUTCOME_STATUS_OK);
+        simulation.getScheduler().runFor(1_000);
         Topology topology = getLeader().getTopology();
 
         assertThat(queryTopology(topology.getVersion(), topology.getLeadershipId())
-                        .hasTopology())
-                .isFalse();
-        assertThat(queryTopology(topology.getVersion() - 1, topology.getLeadershipId())
+                        .getKindCase())
+                .isEqualTo(AdminReply.KindCase.KIND_NOT_SET);
+        AdminReply deltas = queryTopology(previous.getVersion(), previous.getLeadershipId());
+        assertThat(TopologyDeltas.applyDeltas(
+                        previous, deltas.getTopologyDeltas().getDeltasList()))
+                .isEqualTo(topology);
+        assertThat(queryTopology(previous.getVersion(), previous.getLeadershipId() + 1)
                         .getTopology())
                 .isEqualTo(topology);
         assertThat(queryTopology(topology.getVersion(), topology.getLeadershipId() + 1)

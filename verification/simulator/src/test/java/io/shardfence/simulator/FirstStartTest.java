@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeDisk;
 import io.shardfence.fakes.FakeNetwork;
+import io.shardfence.protocol.TopologyDeltas;
 import io.shardfence.protocol.wire.Settings;
 import io.shardfence.protocol.wire.ShardStatus;
 import io.shardfence.simulator.cluster.ClusterShape;
@@ -26,8 +27,8 @@ class FirstStartTest {
 
     @Test
     void shardSurvivesAnEmptyDiskBeforeTheFounderHasItsReplica() {
-        FakeNetwork.MessageFilter filter = (sender, receiver, lane, message) -> receiver != founder.getId()
-                || !message.getCoordinatorHeartbeat().hasTopology();
+        FakeNetwork.MessageFilter filter = (sender, receiver, lane, message) ->
+                receiver != founder.getId() || !TopologyDeltas.carriesTopology(message.getCoordinatorHeartbeat());
         cluster.getNetwork().addFilter(filter);
         cluster.getAllNodes().forEach(SimulatedNode::start);
         simulation.requireOutcome(

@@ -203,7 +203,8 @@ class InheritedReceiptTest {
         Map<SimulatedNode, FakeDisk> oldDisks = script.copyCoordinatorDisks();
         cluster.getNetwork().removeFilter(DROP_PREPARES);
         script.waitForCommitOn(informedShard);
-        FakeNetwork.MessageFilter dropReports = RecoveryScript.createReportFilter(shard -> shard != informedShard);
+        FakeNetwork.MessageFilter dropReports =
+                RecoveryScript.createReportFilter(cluster.getNetwork(), shard -> shard != informedShard);
         cluster.getNetwork().addFilter(dropReports);
         script.restartCoordinators(oldDisks);
         cluster.getNetwork().removeFilter(dropCommits);

@@ -179,7 +179,8 @@ class LostTopologyTest {
 
     @Test
     void coordinatorOfACreationWithoutShardsIsRefused() {
-        FakeNetwork.MessageFilter filter = (sender, receiver, lane, message) -> !message.hasShardReport();
+        FakeNetwork.MessageFilter filter =
+                (sender, receiver, lane, message) -> !message.hasShardReport() && !message.hasShardReportBatch();
         cluster.getNetwork().addFilter(filter);
         createAgain(cluster.getAllNodes());
         simulation.getScheduler().runFor(20_000);

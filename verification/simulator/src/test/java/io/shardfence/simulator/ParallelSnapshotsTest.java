@@ -3,11 +3,11 @@ package io.shardfence.simulator;
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shardfence.protocol.wire.OperationKind;
 import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.LinkProfile;
+import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.routing.SnapshotSink;
@@ -62,7 +62,13 @@ class ParallelSnapshotsTest {
         ByteString value = ByteString.copyFrom(new byte[VALUE_BYTES]);
         List<DataResult> results = new ArrayList<>();
         for (int index = 0; index < KEY_COUNT; index++) {
-            writer.client().execute(OperationKind.OPERATION_KIND_SET, ByteString.copyFromUtf8("key-" + index), value, 30_000, results::add);
+            writer.client()
+                    .execute(
+                            OperationKind.OPERATION_KIND_SET,
+                            ByteString.copyFromUtf8("key-" + index),
+                            value,
+                            30_000,
+                            results::add);
         }
         simulation.waitUntil("all writes have returned", () -> results.size() == KEY_COUNT);
         assertThat(results).noneMatch(DataResult::isFailure);

@@ -13,6 +13,7 @@ import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CopyState;
+import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.JobState;
 import io.shardfence.protocol.wire.MovePhase;
 import io.shardfence.protocol.wire.OperationKind;
@@ -73,9 +74,20 @@ final class RecoveryScript {
                         .noneMatch(copy -> copy.getPhase() == MovePhase.MOVE_PHASE_COMMITTED);
     }
 
-    static FakeNetwork.MessageFilter createReportFilter(IntPredicate isShardHeard) {
-        return (sender, receiver, lane, message) -> !message.hasShardReport()
-                || isShardHeard.test(message.getShardReport().getShard());
+    /** A batch is replaced by single messages with its reports of the shards that are heard. */
+    static FakeNetwork.MessageFilter createReportFilter(FakeNetwork network, IntPredicate isShardHeard) {
+        return (sender, receiver, lane, message) -> {
+            message.getShardReportBatch().getReportsList().stream()
+                    .filter(report -> isShardHeard.test(report.getShard()))
+                    .forEach(report -> network.injectMessage(
+                            sender,
+                            receiver,
+                            Envelope.newBuilder().setShardReport(report).build(),
+                            0));
+            return !message.hasShardReportBatch()
+                    && (!message.hasShardReport()
+                            || isShardHeard.test(message.getShardReport().getShard()));
+        };
     }
 
     boolean hasReceipt(int shard) {

@@ -4,6 +4,7 @@ import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.monitor.ServerSettings;
 import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.protocol.env.Lane;
+import io.shardfence.protocol.wire.CoordinatorHeartbeat;
 import io.shardfence.protocol.wire.Decision;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.NodeInfo;
@@ -11,10 +12,12 @@ import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.ServerHeartbeat;
 import io.shardfence.protocol.wire.Topology;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import java.util.stream.Stream;
 
-/** Brings each server the current topology. Its size grows with the cluster, so it is sent in several turns and seldom repeated. */
+/**
+ * Sends each server the deltas from its topology to the current one, or else the whole topology. The work grows with the cluster, so
+ * it is spread over several turns and seldom repeated.
+ */
 final class TopologyPublisher {
     /** A topology can take longer to arrive than a heartbeat interval. The delay doubles with each repetition. */
     private static final long MIN_RESEND_DELAY_MS = 1_500;
@@ -23,11 +26,13 @@ final class TopologyPublisher {
 
     /** Encoding this much takes about 2 ms. */
     private static final long MAX_BYTES_PER_TURN = 1 << 20;
+    /** Even a small message takes a system call, so it counts as this large. */
+    private static final long MIN_MESSAGE_COST_BYTES = MAX_BYTES_PER_TURN / 32;
 
     private final LeaderContext context;
     private final Int2ObjectLinkedOpenHashMap<Attempt> attempts = new Int2ObjectLinkedOpenHashMap<>();
-    /** Holds each server at most once. It gets the version that is current when its turn comes. */
-    private final IntLinkedOpenHashSet queue = new IntLinkedOpenHashSet();
+    /** By server: its topology. It gets the version that is current when its turn comes. */
+    private final Int2ObjectLinkedOpenHashMap<KnownTopology> queue = new Int2ObjectLinkedOpenHashMap<>();
 
     private Topology published;
     /** The bytes that were sent since the thread was last yielded. */
@@ -35,7 +40,17 @@ final class TopologyPublisher {
 
     private boolean closed;
 
-    private record Attempt(long version, long sentMs, long resendDelayMs) {}
+    private record Attempt(long version, long sentMs, long resendDelayMs, boolean isWhole) {}
+
+    private record KnownTopology(long version, long leadershipId, Decision placement, boolean isPresumed) {
+        KnownTopology(ServerHeartbeat heartbeat) {
+            this(
+                    heartbeat.getTopologyVersion(),
+                    heartbeat.getTopologyLeadershipId(),
+                    heartbeat.getPlacementDecision(),
+                    false);
+        }
+    }
 
     TopologyPublisher(LeaderContext context) {
         this.context = context;
@@ -50,12 +65,26 @@ final class TopologyPublisher {
             return false;
         }
         published = current;
+        // A silent server may still receive. If it lacks the previous version, its next heartbeat says so.
+        KnownTopology presumed = new KnownTopology(
+                previous.getVersion(), previous.getLeadershipId(), previous.getPlacementDecision(), true);
         Stream.concat(previous.getNodesList().stream(), current.getNodesList().stream())
                 .filter(node -> node.getRole() == NodeRole.NODE_ROLE_SERVER)
                 .map(NodeInfo::getId)
                 .distinct()
-                .forEach(this::queueTopology);
+                .filter(node -> !queue.containsKey(node))
+                .forEach(node -> queueTopology(
+                        node,
+                        isHeartbeatUsable(node)
+                                ? new KnownTopology(context.liveness().getRecentHeartbeat(node))
+                                : presumed));
         return true;
+    }
+
+    /** While a whole topology is on its way, the server's heartbeat would cause a second one. */
+    private boolean isHeartbeatUsable(int node) {
+        Attempt attempt = attempts.get(node);
+        return context.liveness().isAlive(node) && (attempt == null || !attempt.isWhole());
     }
 
     void onHeartbeat(int node, ServerHeartbeat heartbeat) {
@@ -67,7 +96,7 @@ final class TopologyPublisher {
         if (heartbeat.getTopologyVersion() >= context.state().getTopology().getVersion()) {
             attempts.remove(node);
         } else if (attempt == null || context.getNowMs() - attempt.sentMs() >= attempt.resendDelayMs()) {
-            queueTopology(node);
+            queueTopology(node, new KnownTopology(heartbeat));
         }
     }
 
@@ -79,14 +108,14 @@ final class TopologyPublisher {
         closed = true;
     }
 
-    private void queueTopology(int node) {
-        queue.add(node);
+    private void queueTopology(int node, KnownTopology known) {
+        queue.put(node, known);
         sendQueuedTopologies();
     }
 
     private void sendQueuedTopologies() {
         while (!closed && !queue.isEmpty() && turnBytes < MAX_BYTES_PER_TURN) {
-            turnBytes += sendTopology(queue.removeFirstInt());
+            turnBytes += Math.max(MIN_MESSAGE_COST_BYTES, sendTopology(queue.firstIntKey(), queue.removeFirst()));
             if (turnBytes >= MAX_BYTES_PER_TURN) {
                 context.env().scheduler().schedule(1, () -> {
                     turnBytes = 0;
@@ -97,20 +126,25 @@ final class TopologyPublisher {
     }
 
     /** Returns the size of the message. A new server must know its limits before it creates a replica, so it carries the settings. */
-    private int sendTopology(int node) {
+    private int sendTopology(int node, KnownTopology known) {
         ClusterState state = context.state();
         long version = state.getTopology().getVersion();
         Attempt previous = attempts.get(node);
         long resendDelayMs = previous == null || previous.version() != version
                 ? MIN_RESEND_DELAY_MS
                 : Math.min(MAX_RESEND_DELAY_MS, 2 * previous.resendDelayMs());
-        attempts.put(node, new Attempt(version, context.getNowMs(), resendDelayMs));
-        Decision placement = context.liveness().getRecentHeartbeat(node).getPlacementDecision();
-        Envelope message = Envelope.newBuilder()
-                .setCoordinatorHeartbeat(ServerSettings.createHeartbeat(state.getSettings())
-                        .setTopology(state.getTopology())
-                        .addAllDecisions(state.decisions.listDecisions(placement)))
-                .build();
+        CoordinatorHeartbeat.Builder heartbeat = ServerSettings.createHeartbeat(state.getSettings())
+                .addAllDecisions(state.decisions.listDecisions(known.placement()));
+        state.membership
+                .getRecentTopologies()
+                .findDeltas(known.version(), known.leadershipId())
+                .ifPresentOrElse(heartbeat::setTopologyDeltas, () -> heartbeat.setTopology(state.getTopology()));
+        if (!known.isPresumed()) {
+            // If the presumption is wrong, its message must not delay the answer to the server's heartbeat.
+            attempts.put(node, new Attempt(version, context.getNowMs(), resendDelayMs, heartbeat.hasTopology()));
+        }
+        Envelope message =
+                Envelope.newBuilder().setCoordinatorHeartbeat(heartbeat).build();
         context.env().network().send(node, Lane.CONTROL, message);
         return message.getSerializedSize();
     }

@@ -7,8 +7,10 @@ import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.GroupHealth;
 import io.shardfence.protocol.wire.HealthProbe;
+import io.shardfence.protocol.wire.HealthProbeReply;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.raft.RaftHost;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -31,12 +33,16 @@ public final class HealthProber {
 
     private static final long RESEND_INTERVAL_MS = 500;
     private static final int MAX_WAITING_CHECKS = 4_096;
+    private static final int MAX_PROBES_PER_TURN = 32;
 
     private final Environment env;
     private final ShardReports reports;
     private final Supplier<Topology> topology;
     private final Supplier<RaftHost> raftHost;
     private final List<Check> waitingChecks = new ArrayList<>();
+    /** By server. */
+    private final Int2ObjectLinkedOpenHashMap<HealthProbe.Builder> unsentProbes = new Int2ObjectLinkedOpenHashMap<>();
+
     private @Nullable Round round;
     private long nextRoundMs = Long.MIN_VALUE;
     private long nextResendMs;
@@ -69,7 +75,11 @@ public final class HealthProber {
         return raftHost.get().describeLedGroups().stream().findFirst().orElse(null);
     }
 
-    public void onReply(long roundId, GroupHealth health) {
+    public void onReply(HealthProbeReply reply) {
+        reply.getGroupsList().forEach(health -> recordHealth(reply.getRoundId(), health));
+    }
+
+    private void recordHealth(long roundId, GroupHealth health) {
         if (round != null && round.id() == roundId) {
             round.results().putIfAbsent(health.getGroup(), health);
         }
@@ -102,19 +112,38 @@ public final class HealthProber {
     private void sendProbes(Round current, boolean isResend) {
         nextResendMs = env.scheduler().getNowMs() + RESEND_INTERVAL_MS;
         if (!current.results().containsKey(Groups.COORDINATOR)) {
-            raftHost.get().probeMembers(Groups.COORDINATOR, health -> onReply(current.id(), health));
+            raftHost.get().probeMembers(Groups.COORDINATOR, health -> recordHealth(current.id(), health));
         }
+        unsentProbes.clear();
         for (int shard = 0; shard < current.shardCount(); shard++) {
             if (current.results().containsKey(shard)) {
                 continue;
             }
-            Envelope probe = Envelope.newBuilder()
-                    .setHealthProbe(HealthProbe.newBuilder().setShard(shard).setRoundId(current.id()))
-                    .build();
             int leaderNode = reports.getLeaderNode(shard);
             List<Integer> nodes =
                     leaderNode == 0 || isResend ? Topologies.listReplicas(topology.get(), shard) : List.of(leaderNode);
-            nodes.forEach(node -> env.network().send(node, Lane.CONTROL, probe));
+            for (int node : nodes) {
+                unsentProbes
+                        .computeIfAbsent(
+                                node, unused -> HealthProbe.newBuilder().setRoundId(current.id()))
+                        .addShards(shard);
+            }
+        }
+        sendQueuedProbes();
+    }
+
+    private void sendQueuedProbes() {
+        for (int count = 0; count < MAX_PROBES_PER_TURN && !unsentProbes.isEmpty(); count++) {
+            env.network()
+                    .send(
+                            unsentProbes.firstIntKey(),
+                            Lane.CONTROL,
+                            Envelope.newBuilder()
+                                    .setHealthProbe(unsentProbes.removeFirst())
+                                    .build());
+        }
+        if (!unsentProbes.isEmpty()) {
+            env.scheduler().schedule(1, this::sendQueuedProbes);
         }
     }
 }

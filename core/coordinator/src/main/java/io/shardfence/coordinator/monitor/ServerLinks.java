@@ -4,6 +4,7 @@ import io.shardfence.coordinator.state.CoordinatorProbe;
 import io.shardfence.protocol.NodeHistory;
 import io.shardfence.protocol.RelayForwarder;
 import io.shardfence.protocol.Topologies;
+import io.shardfence.protocol.TopologyDeltas;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.Network;
@@ -157,7 +158,7 @@ public final class ServerLinks implements Network {
 
     /** The topology of a history that has just begun may still name the parent, so an empty server cannot take its id from there. */
     private Envelope addHistory(Envelope message) {
-        if (!message.getCoordinatorHeartbeat().hasTopology()) {
+        if (!TopologyDeltas.carriesTopology(message.getCoordinatorHeartbeat())) {
             return message;
         }
         return message.toBuilder()

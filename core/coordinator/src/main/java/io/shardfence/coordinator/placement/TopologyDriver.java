@@ -21,8 +21,8 @@ import java.util.stream.Collectors;
 /** Activates formed shards, starts, pauses, cancels and completes replica moves, and removes the nodes that have left. */
 public final class TopologyDriver {
     private static final long MIN_INTERVAL_MS = 100;
-    /** Every server receives every version, so a large cluster changes its topology less often. */
-    private static final long SHARD_RECORDS_SENT_PER_MS = 1_000;
+    /** A run visits every shard, and each server stores each version whole, so a large cluster changes its topology less often. */
+    private static final long SHARDS_PER_INTERVAL_MS = 10;
 
     private final LeaderContext context;
     private final Proposer proposer;
@@ -44,10 +44,7 @@ public final class TopologyDriver {
             return;
         }
         Topology topology = context.state().getTopology();
-        nextRunMs = context.getNowMs()
-                + Math.max(
-                        MIN_INTERVAL_MS,
-                        (long) topology.getNodesCount() * topology.getShardsCount() / SHARD_RECORDS_SENT_PER_MS);
+        nextRunMs = context.getNowMs() + Math.max(MIN_INTERVAL_MS, topology.getShardsCount() / SHARDS_PER_INTERVAL_MS);
         UpdateTopology.Builder update = UpdateTopology.newBuilder()
                 .setExpectedVersion(topology.getVersion())
                 .setExpectsNoHold(!context.state().holds.isHeld());

@@ -19,7 +19,13 @@ final class ReplicaQueries {
             return reply.setError(Outcomes.createRetryable("this coordinator has no state yet"));
         }
         if (request.hasTopology()) {
-            return isKnown(request, state.getTopology()) ? reply : reply.setTopology(state.getTopology());
+            return isKnown(request, state.getTopology())
+                    ? reply
+                    : state.membership
+                            .getRecentTopologies()
+                            .findDeltas(request.getKnownTopologyVersion(), request.getKnownTopologyLeadershipId())
+                            .map(reply::setTopologyDeltas)
+                            .orElseGet(() -> reply.setTopology(state.getTopology()));
         }
         if (state.recovery.isUnfinished()) {
             return reply.setError(Outcomes.createRetryable(ClusterState.ROLLBACK_REASON));

@@ -27,6 +27,7 @@ public final class Membership {
 
     private final List<Long> placementVersions;
     private final Int2ObjectLinkedOpenHashMap<NodeInfo> nodesById = new Int2ObjectLinkedOpenHashMap<>();
+    private final RecentTopologies recentTopologies = new RecentTopologies();
     private Topology topology;
     private List<Integer> activeShards = List.of();
     private LegacyPlacement legacyPlacement = LegacyPlacement.getDefaultInstance();
@@ -52,6 +53,10 @@ public final class Membership {
 
     public Topology getTopology() {
         return topology;
+    }
+
+    public RecentTopologies getRecentTopologies() {
+        return recentTopologies;
     }
 
     /** Returns whether {@code id} is or was that of a node. Ids ascend, and are never reused. */

@@ -3,6 +3,9 @@ package io.shardfence.simulator.campaign;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import io.shardfence.model.RaceCommand;
 import io.shardfence.simulator.Race;
+import io.shardfence.simulator.scale.PhaseCost;
+import io.shardfence.simulator.scale.ScaleBenchmark;
+import java.io.PrintWriter;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +53,13 @@ public final class SimulateCommand extends RaceCommand<Race> {
     @Option(names = "--messages", description = "As --timeline, with every message.")
     private boolean printsMessages;
 
+    @Option(
+            names = "--scale",
+            paramLabel = "SERVERS",
+            description =
+                    "In place of seeds, measure a cluster of this many servers, with 10 shards and 10,000 chunks for each.")
+    private @Nullable Integer scaleServerCount;
+
     record RaceListing(String name, String description) {
         @Override
         public String toString() {
@@ -77,6 +87,9 @@ public final class SimulateCommand extends RaceCommand<Race> {
         }
         // The nodes of all seeds would log at once, without simulated times. The timeline replaces their logs.
         System.getProperties().putIfAbsent(LOG_LEVEL_PROPERTY, "off");
+        if (scaleServerCount != null) {
+            return runScaleBenchmark(scaleServerCount);
+        }
         CampaignReport report =
                 Campaign.runSeeds(Objects.requireNonNullElse(firstSeed, 1L), count, race, threadCount, maxFailureCount);
         printTimeline(report, race);
@@ -86,6 +99,25 @@ public final class SimulateCommand extends RaceCommand<Race> {
             ReportPrinter.printReport(getOutput(), report);
         }
         return report.ok() ? 0 : EXIT_FAILED;
+    }
+
+    private int runScaleBenchmark(int serverCount) throws JsonProcessingException {
+        if (serverCount < ScaleBenchmark.MIN_SERVER_COUNT || serverCount > ScaleBenchmark.MAX_SERVER_COUNT) {
+            return reportInvalid("--scale must be from " + ScaleBenchmark.MIN_SERVER_COUNT + " to "
+                    + ScaleBenchmark.MAX_SERVER_COUNT + ", but it is " + serverCount);
+        }
+        PrintWriter progress = isJson() ? getErrorOutput() : getOutput();
+        progress.println(PhaseCost.HEADER);
+        ScaleBenchmark.Report report = new ScaleBenchmark(
+                        Objects.requireNonNullElse(firstSeed, 1L), serverCount, phase -> {
+                            progress.println(phase);
+                            progress.flush();
+                        })
+                .runPhases();
+        if (isJson()) {
+            printJson(report);
+        }
+        return 0;
     }
 
     private void printTimeline(CampaignReport report, @Nullable Race race) {

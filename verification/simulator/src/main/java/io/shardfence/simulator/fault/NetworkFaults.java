@@ -3,6 +3,7 @@ package io.shardfence.simulator.fault;
 import com.google.protobuf.ByteString;
 import io.shardfence.fakes.FakeNetwork;
 import io.shardfence.fakes.LinkProfile;
+import io.shardfence.protocol.TopologyDeltas;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.simulator.cluster.Draws;
 import io.shardfence.simulator.cluster.SimulatedCluster;
@@ -127,9 +128,8 @@ public final class NetworkFaults {
 
     Runnable dropTopologies(SimulatedNode node) {
         return addFilter((sender, receiver, lane, message) -> receiver != node.getId()
-                || !(message.hasRelay() ? message.getRelay().getMessage() : message)
-                        .getCoordinatorHeartbeat()
-                        .hasTopology());
+                || !TopologyDeltas.carriesTopology(
+                        (message.hasRelay() ? message.getRelay().getMessage() : message).getCoordinatorHeartbeat()));
     }
 
     Runnable damageTablePieces() {
@@ -167,6 +167,7 @@ public final class NetworkFaults {
                                 Envelope.BodyCase.DIRECTIVE,
                                 Envelope.BodyCase.DIRECTIVE,
                                 Envelope.BodyCase.SHARD_REPORT,
+                                Envelope.BodyCase.SHARD_REPORT_BATCH,
                                 Envelope.BodyCase.ADMIN_REQUEST)
                         : MESSAGE_TYPES);
         double probability = random.nextBoolean() ? 1 : 0.4;

@@ -84,7 +84,8 @@ final class CounterexampleReplay {
     private void startIdleCluster() {
         // The bootstrap needs an answer from every node. Without shard reports, no move opens before the schedule is
         // set.
-        FakeNetwork.MessageFilter reportFilter = (sender, receiver, lane, message) -> !message.hasShardReport();
+        FakeNetwork.MessageFilter reportFilter =
+                (sender, receiver, lane, message) -> !message.hasShardReport() && !message.hasShardReportBatch();
         cluster.getNetwork().addFilter(reportFilter);
         cluster.getAllNodes().forEach(SimulatedNode::start);
         LocalTime later = Instant.EPOCH
