@@ -21,6 +21,8 @@ No iterator shows range tombstones, so `RangeTombstones` parses their block. A p
 
 The base is read once, into memory, and RocksDB verifies that copy. Sending it from the disk would save the memory, but read it three times: for the block checksums, the file's checksum and the pieces.
 
+The first version let a transfer expire if its checkpoint was not complete within 30 s. A store of 40,000 files can take that long on a busy disk, and would have begun again for ever. Rows are now exported after 5 s, until the files are listed.
+
 ## Traps
 
 `StoreFilesTest` checks each by a scan and by a lookup of every key.

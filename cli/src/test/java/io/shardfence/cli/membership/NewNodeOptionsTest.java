@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shardfence.cli.fixture.Cli;
+import io.shardfence.cli.init.Host;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.NodeEntry;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,5 +32,22 @@ class NewNodeOptionsTest {
         return CommandLine.populateCommand(new NewNodeOptions(), arguments)
                 .createEntry(file, "new", NodeEntry.Role.SERVER, replaced)
                 .zone();
+    }
+
+    @Test
+    void hostsWithoutAServerGetTheNextNamesAndTheirZones(@TempDir Path clusterDirectory) {
+        Cli.runCommand("init", "--hosts=a@x,b@y,c@z", "--dir=" + clusterDirectory)
+                .expectExitCode(0);
+        ClusterFile zonedFile = ClusterFile.load(clusterDirectory.resolve("cluster.yaml"));
+        List<Host> hosts = List.of(new Host("c", "z"), new Host("d", "x"), new Host("e", "y"), new Host("d", ""));
+
+        assertThat(new NewNodeOptions().createServers(zonedFile, hosts))
+                .extracting(node -> node.name() + " " + node.host() + " " + node.zone())
+                .containsExactly("server-4 d x", "server-5 e y");
+        assertThatThrownBy(() -> new NewNodeOptions().createServers(zonedFile, List.of(new Host("c", "x"))))
+                .hasMessageContaining("its server is in 'z'");
+        assertThatThrownBy(() ->
+                        new NewNodeOptions().createServers(zonedFile, List.of(new Host("d", "x"), new Host("e", ""))))
+                .hasMessageContaining("--zone is required");
     }
 }

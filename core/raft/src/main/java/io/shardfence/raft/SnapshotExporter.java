@@ -25,6 +25,8 @@ final class SnapshotExporter {
     private static final int MAX_FULL_TABLE_COUNT = 3;
     /** An export that runs for this long has met a hung disk or damaged rows. */
     private static final long EXPORT_TIMEOUT_MS = 30_000;
+    /** The checkpoint of a store with many files can take longer. Rows are then exported until it is complete. */
+    private static final long SPLIT_KEYS_TIMEOUT_MS = 5_000;
 
     private static final int FALLBACK_GROWTH_FACTOR = 4;
     private static final int MAX_FALLBACK_PAGE_COUNT = 1 << 20;
@@ -39,10 +41,13 @@ final class SnapshotExporter {
 
     private final NavigableSet<ByteString> splitKeys = new TreeSet<>(ByteString.unsignedLexicographicalComparator());
 
-    /** Nothing is exported before the receiver has accepted the offer, and the split keys are known. */
+    /** Nothing is exported before the receiver has accepted the offer. */
     private ByteString receiverKey;
 
-    private long splitDeadlineMs = Long.MAX_VALUE;
+    /** Null until the split keys are known. */
+    private @Nullable StoreFiles splitFiles;
+
+    private long exportStartMs = Long.MIN_VALUE;
     private boolean lastExportFailed;
     /** The next pages that are exported as rows, because the receiver has failed to take one of the store's files. */
     private int remainingFallbackPageCount;
@@ -59,10 +64,11 @@ final class SnapshotExporter {
         splitKeys.add(endKey);
         StoreFiles files = snapshot.getFiles();
         if (files != null) {
-            splitDeadlineMs = host.getNowMs() + EXPORT_TIMEOUT_MS;
+            exportStartMs = host.getNowMs() + SPLIT_KEYS_TIMEOUT_MS;
             files.listSplitKeys(keys -> {
                 keys.forEach(key -> splitKeys.add(ByteString.copyFrom(key)));
-                splitDeadlineMs = Long.MAX_VALUE;
+                splitFiles = files;
+                exportStartMs = Long.MIN_VALUE;
                 startExports();
             });
         }
@@ -80,7 +86,7 @@ final class SnapshotExporter {
     }
 
     long getDeadlineMs() {
-        return pages.stream().mapToLong(page -> page.deadlineMs).reduce(splitDeadlineMs, Math::min);
+        return pages.stream().mapToLong(page -> page.deadlineMs).reduce(Long.MAX_VALUE, Math::min);
     }
 
     /** Returns whether the receiver has nothing to fetch, because an export has failed. */
@@ -115,7 +121,7 @@ final class SnapshotExporter {
         for (int index = 0;
                 index < MAX_PAGE_COUNT
                         && byteCount < MAX_FULL_TABLE_COUNT * tableBytes
-                        && splitDeadlineMs == Long.MAX_VALUE;
+                        && host.getNowMs() >= exportStartMs;
                 index++) {
             if (index == pages.size()) {
                 ByteString startKey = index == 0 ? receiverKey : pages.get(index - 1).endKey;
@@ -165,7 +171,8 @@ final class SnapshotExporter {
 
         void startExport() {
             deadlineMs = host.getNowMs() + EXPORT_TIMEOUT_MS;
-            StoreFiles files = snapshot.getFiles();
+            splitAt(Objects.requireNonNull(splitKeys.higher(startKey)));
+            StoreFiles files = splitFiles;
             if (files == null || remainingFallbackPageCount > 0) {
                 remainingFallbackPageCount = Math.max(0, remainingFallbackPageCount - 1);
                 exportRows();
@@ -216,12 +223,18 @@ final class SnapshotExporter {
                 return;
             }
             if (export.nextKey() != null && pages.contains(this)) {
-                Page remainder = new Page(ByteString.copyFrom(export.nextKey()), endKey);
-                pages.add(pages.indexOf(this) + 1, remainder);
-                endKey = remainder.startKey;
+                splitAt(ByteString.copyFrom(export.nextKey()));
             }
             RaftSnapshotPage.Builder page = RaftSnapshotPage.newBuilder().setRowByteCount(export.rowByteCount());
             completeExport(export.table() == null ? page : page.setFile(export.table()));
+        }
+
+        /** If {@code key} lies within this page, ends it there and adds a page for the remainder. */
+        private void splitAt(ByteString key) {
+            if (ByteString.unsignedLexicographicalComparator().compare(key, endKey) < 0) {
+                pages.add(pages.indexOf(this) + 1, new Page(key, endKey));
+                endKey = key;
+            }
         }
 
         private void completeExport(RaftSnapshotPage.Builder page) {

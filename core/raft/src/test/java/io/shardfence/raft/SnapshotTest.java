@@ -332,6 +332,19 @@ class SnapshotTest {
         assertThat(cluster.getReplica(3).applier.hasState()).isTrue();
     }
 
+    /** The split keys arrive during the transfer, or long after an export's timeout. */
+    @ParameterizedTest
+    @ValueSource(longs = {5_500, 600_000})
+    void slowCheckpointOnlyDelaysTheUseOfItsFiles(long delayMs) {
+        TestCluster cluster = createWithLaggingNode();
+        List.of(1, 2).forEach(node -> cluster.getNode(node).stateStore.setCheckpointDelayMs(delayMs));
+
+        startSlowTransfer(cluster);
+
+        assertTransferEndsWithoutRestart(cluster);
+        assertThat(cluster.getProbeCount(RaftProbe.STORE_FILE_INGESTED) > 0).isEqualTo(delayMs < 10_000);
+    }
+
     @Test
     void receiverThatRefusesTheStoresFilesGetsRows() {
         TestCluster cluster = createWithLaggingNode();

@@ -46,6 +46,7 @@ public final class FakeStateStore implements StateStore {
     private int openSnapshotCount;
     private int runningScanCount;
     private boolean refusesStoreFiles;
+    private long checkpointDelayMs;
 
     /** Recovers from {@code disk}, whose previous process must have crashed. */
     public FakeStateStore(FakeDisk disk, FakeProcess process) {
@@ -145,6 +146,19 @@ public final class FakeStateStore implements StateStore {
                 || image.hasRows(table.getRange())
                 || process.getRandom().nextInt(STORE_FILE_REFUSAL_ODDS) == 0;
         ingestRows(tableId, isRefused ? null : table, null, onEnd);
+    }
+
+    /** Delays the split keys of each later checkpoint, as a store with many files does. */
+    public void setCheckpointDelayMs(long delayMs) {
+        checkpointDelayMs = delayMs;
+    }
+
+    void awaitCheckpoint(Runnable task) {
+        if (checkpointDelayMs == 0) {
+            task.run();
+        } else {
+            process.schedule(checkpointDelayMs, task);
+        }
     }
 
     /** As if the store could not remove the traces of deleted keys. */

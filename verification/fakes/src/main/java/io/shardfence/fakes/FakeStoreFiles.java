@@ -39,7 +39,7 @@ record FakeStoreFiles(
             byteCount[0] += key.length + value.length;
             return true;
         });
-        scheduleCompletion(List.of(), () -> onKeys.accept(keys));
+        store.awaitCheckpoint(() -> scheduleCompletion(List.of(), () -> onKeys.accept(keys)));
     }
 
     @Override
