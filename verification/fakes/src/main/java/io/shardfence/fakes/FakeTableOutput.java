@@ -21,7 +21,7 @@ final class FakeTableOutput implements TableOutput {
             throw new IllegalArgumentException("the key " + Arrays.toString(key) + " of a table file does not ascend");
         }
         rows = rows.put(key, value);
-        return key.length + value.length;
+        return (long) key.length + value.length;
     }
 
     @Override
