@@ -48,3 +48,16 @@ Moves of chunks cannot use these files, because a key holds its group and storag
 - The source no longer checks the row checksums of a base. The [comparison](copy-comparison.md) does, before the replica counts.
 - Overwritten and deleted values travel with their base, so their erasure period begins again on the new replica.
 - `RocksExtensions` depends on two symbols of one version of the library, and was run only on x86-64.
+
+## Measured
+
+One run of two repairs, on six servers with 1,800 MiB of JSON payments after 2% of overwrites and deletes, without TLS. The machine had a load average of about 110 on 32 cores, so the times (22 and 34 s) say nothing.
+In an earlier run at a load of about 22, an import took 2.6 times the CPU time that 0.6.2 takes on a quiet machine. The rate and the latency bound have not been measured.
+
+| For each GiB of rows | |
+|---|---|
+| CPU-s of the comparison's two scans | 8.7 in both repairs |
+| CPU-s of the source's export threads; of the transfer loops | 1.25 in the second, and less in the first; 1.0 to 1.25 |
+| Bytes read; written | 1.1; 0.27 to 0.28, which is the size on disk |
+
+So the scans are now most of a repair's cost. The same run emptied a server, and killed that receiver and then its source during the transfer, which resumed. A scrub then found no difference, and every exported row was right.
