@@ -62,7 +62,7 @@ public final class SeededRun {
     private final Simulation simulation;
     private final @Nullable SplitWorkload splits;
     private final boolean opensSnapshotWindows;
-    private final boolean runsRepositoryJobs;
+    private boolean runsRepositoryJobs;
 
     public SeededRun(long seed, RuleSet rules) {
         this(seed, rules, MAX_CHUNK_COUNT);
@@ -110,6 +110,11 @@ public final class SeededRun {
                 simulation.getRecorder().getHistory().getOperations().getOperationCount(),
                 cluster.getProbeCounts(),
                 failure);
+    }
+
+    /** For a trace, because explore.pml knows only the jobs that move chunks. */
+    public void disableRepositoryJobs() {
+        runsRepositoryJobs = false;
     }
 
     private void runPhases() {

@@ -14,6 +14,7 @@ import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.Histories;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.BackupScheduleState;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.ClusterSpec;
 import io.shardfence.protocol.wire.Command;
@@ -31,6 +32,7 @@ import io.shardfence.simulator.cluster.SimulatedClient;
 import io.shardfence.simulator.cluster.SimulatedCluster;
 import io.shardfence.simulator.cluster.SimulatedNode;
 import io.shardfence.simulator.fault.NodeFaults;
+import io.shardfence.simulator.workload.MemoryRepository;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -354,6 +356,34 @@ class VolumeMarkerTest {
         assertThat(readValue()).contains("before");
     }
 
+    @Test
+    void restoreFailsAPendingBackupJobAndSuspendsTheSchedule() {
+        MemoryRepository repository = new MemoryRepository(simulation.getCluster(), simulation.getRecorder());
+        // The scheduled backup waits for its probes.
+        simulation
+                .getCluster()
+                .getNetwork()
+                .addFilter(
+                        (sender, receiver, lane, message) -> !message.getJob().hasCalls());
+        requireOk(repository.createScheduleRequest("schedule", 1_000).getCommand());
+        simulation.getScheduler().runFor(300);
+        String job = readScheduleState().getBackupJob();
+        Command.Builder pause = Command.newBuilder().setId("pause");
+        pause.getUpdateJobBuilder().setJob(job).setPaused(true);
+        requireOk(pause.build());
+        requireOk(Commands.createVolumeStop("snapshots"));
+        copyDisks(coordinators);
+        copyDisks(servers);
+
+        assertThat(restoreCluster().getPausedJobsList()).isEmpty();
+
+        simulation.getScheduler().runFor(5_000);
+        assertThat(readScheduleState().getBackupJob()).isEqualTo(job);
+        assertThat(readScheduleState().getProblemsList())
+                .anyMatch(problem -> problem.contains("suspended"))
+                .anyMatch(problem -> problem.contains("restored from volume snapshots"));
+    }
+
     /** The shards' volumes have seen the abort, and the coordinators' have not. */
     @Test
     void jobThatWasAbortedBetweenTwoSnapshotsComesBackPausedAndCanFinish() {
@@ -660,5 +690,11 @@ class VolumeMarkerTest {
                 callback -> client.client().execute(kind, KEY, ByteString.copyFromUtf8(value), TIMEOUT_MS, callback));
         client.process().crash();
         return result;
+    }
+
+    private BackupScheduleState readScheduleState() {
+        return sendRequest(AdminRequest.newBuilder().setStatus(StatusQuery.getDefaultInstance()))
+                .getStatus()
+                .getBackupSchedule();
     }
 }

@@ -119,6 +119,18 @@ final class RepositoryJobActions {
         }
     }
 
+    /** A backup's cut does not outlast a restore of volumes, and a paused backup would block every later one. */
+    void failJobsOfEarlierHistory() {
+        for (ActiveJob job : state.jobs.listRepositoryJobs()) {
+            if (!LoadJobActions.isLoad(job.repositoryJob.getCommand())) {
+                failJob(
+                        job,
+                        Outcomes.createRejected(
+                                "the cluster was restored from volume snapshots, after which the job may have gone on in the earlier history"));
+            }
+        }
+    }
+
     private void failJob(ActiveJob active, Outcome failure) {
         Job.Builder job = active.job.toBuilder().setFailure(failure);
         active.job = (active.repositoryJob.getCommitTimeUs() == 0 ? job : job.setStage(FAILED_AFTER_COMMIT)).build();

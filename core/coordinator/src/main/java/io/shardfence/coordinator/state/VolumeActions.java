@@ -172,6 +172,7 @@ public final class VolumeActions {
 
     private Outcome beginHistory(ClusterHistory history, List<Integer> excludedNodes) {
         Outcome.Builder outcome = Outcomes.createOk().setHistoryId(Histories.formatId(history.getId()));
+        state.repositoryJobs.failJobsOfEarlierHistory();
         // An abort from after the snapshots is lost with that history, so no job may go on unasked.
         for (Job job : state.getActiveJobs()) {
             state.jobActions.updateJob(UpdateJobCommand.newBuilder()

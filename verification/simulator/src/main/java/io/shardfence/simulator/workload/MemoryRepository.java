@@ -82,6 +82,7 @@ public final class MemoryRepository extends MemoryUploads {
         boolean isPending = true;
         boolean isPublished;
         boolean isDiscarded;
+        long timeUs;
 
         Backup(String job, Map<Integer, Long> baseRows) {
             this.job = job;
@@ -266,6 +267,7 @@ public final class MemoryRepository extends MemoryUploads {
         parts.forEach(part -> rows.putAll(mergePart(part, backup.baseRows, recorder.getKeys())));
         backup.rows = rows;
         backup.cuts = cuts;
+        backup.timeUs = state.getTimeUs();
         backup.unconfirmedShards = parts.stream()
                 .filter(part -> part.unconfirmedPages().get() > 0)
                 .map(part -> part.cut().getShard())
@@ -285,7 +287,10 @@ public final class MemoryRepository extends MemoryUploads {
         backup.isPublished |= backup.isPending;
         backup.isPending = false;
         recordEffect(backup.job);
-        return BackupSummary.newBuilder().setBackup(id).addAllUnconfirmedShards(backup.unconfirmedShards);
+        return BackupSummary.newBuilder()
+                .setBackup(id)
+                .setTimeUs(backup.timeUs)
+                .addAllUnconfirmedShards(backup.unconfirmedShards);
     }
 
     private void discardBackup(String id) {

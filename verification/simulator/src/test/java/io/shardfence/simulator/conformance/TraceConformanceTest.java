@@ -43,6 +43,7 @@ class TraceConformanceTest {
 
     private static SeededTrace recordTrace(long seed) {
         SeededRun run = new SeededRun(seed, RuleSet.PRODUCTION, TraceValidator.MAX_CHUNK_COUNT);
+        run.disableRepositoryJobs();
         TraceRecorder recorder = TraceRecorder.attachTo(run.getSimulation().getCluster());
         assertThat(run.run().describeFailure()).as("failure of seed %d", seed).isEmpty();
         return new SeededTrace(seed, recorder.getTrace());
