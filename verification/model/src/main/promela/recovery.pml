@@ -14,12 +14,24 @@
 #define ENTRIES 6
 #define RESTARTS 2
 
+/* commit_witnesses.pml gives these their meaning. */
+#ifndef WITNESSES
+#define isWitnessed(n, voters) true
+#define replacesAnswer(n) false
+#define isAllowedByWitnesses(n) true
+#define revealsLaterStarts(n) true
+#define allowsOldDisk(n) ((wrongDisks & ~BIT(n)) == 0)
+#define resetWitnessAcks(n) skip
+#define resetWitnessAnswers(n) skip
+#endif
+
 byte initialVoters = 7; /* bit set of nodes */
 byte maxTerm = 3;
 byte maxProposals = 1;  /* data entries and membership changes, besides each leader's first entry */
 byte maxCampaigns;      /* 0 means no limit but maxTerm */
 byte campaigners = 31;  /* bit set: the nodes that may campaign */
 byte maxRestarts = 1;
+byte restartOrder;      /* if not 0, its two digits are the nodes of the first and the second restart */
 bool changesMembership;
 bool lowersFloor;
 bool revokesVoter;      /* once: two of three voters revoke the incarnation of the third */
@@ -123,7 +135,7 @@ bool isQuorum;
 inline assumeRole(n, newRole) {
   replicas[n].role = newRole;
   FOR_EACH(each, NODES) { replicas[n].responses[each] = 0 }
-  skip
+  resetWitnessAcks(n)
 }
 
 inline observeTerm(n, seenTerm) {
@@ -144,7 +156,7 @@ inline respond(sender, receiver) {
 inline findQuorum(n) {
   for (subset : 1 .. BIT(NODES) - 1) {
     if
-    :: !isQuorum && isMajority(subset, votersOf(n)) ->
+    :: !isQuorum && isMajority(subset, votersOf(n)) && isWitnessed(n, subset) ->
        known = replicas[n].knownRestarts | RESPONDED;
        FOR_EACH(each, NODES) { known = known | (CONTAINS(subset, each) -> replicas[n].responses[each] : 0) }
        known = (HAS_RACE(old_incarnation_counts) -> RESPONDED : known);
@@ -177,7 +189,8 @@ inline enterPhase(n, newPhase) {
   replicas[n].reportedCommit = (newPhase == CATCHING_UP -> replicas[n].reportedCommit : 0);
   replicas[n].answers = 0;
   replicas[n].answerHasProof = false;
-  replicas[n].bestAnswer = 0
+  replicas[n].bestAnswer = 0;
+  resetWitnessAnswers(n)
 }
 
 #define reachesReportedCommit(n, logId) \
@@ -286,7 +299,8 @@ inline actOnQuorum(n) {
 /* ---- Recovery ---- */
 
 /* The first restart is of node 0. That loses no behaviour, because the first leader is any node. */
-#define canRestart(n) (restartCount < maxRestarts && (n == 0 || restartCount > 0 || cancelsToken))
+#define canRestart(n) (restartCount < maxRestarts && (n == 0 || restartCount > 0 || cancelsToken || restartOrder != 0) \
+   && (restartOrder == 0 || n == (restartCount == 0 -> restartOrder / 10 : restartOrder % 10)))
 inline Restart(n) {
   printf("STEP Restart node=%d\n", n);
   restartsOf[n] = restartsOf[n] | BIT(restartCount);
@@ -307,7 +321,7 @@ inline SwitchProcess() {
 
 /* Entry 0 stands for an empty disk too: such a replica is told the initial membership. */
 #define canRestartWithOldDisk(n, e) \
-  (canRestart(n) && (wrongDisks & ~BIT(n)) == 0 && (n == 0 || otherProcess.term == 0) \
+  (canRestart(n) && allowsOldDisk(n) && (n == 0 || otherProcess.term == 0) \
    && e < entryCount && isAtLeastAsNew(replicas[n].log, e))
 inline RestartWithOldDisk(n, e) {
   printf("STEP RestoreOldDisk node=%d last_entry=%d\n", n, e);
@@ -319,7 +333,7 @@ inline RestartWithOldDisk(n, e) {
      oldRequest.log = replicas[n].log
   :: else
   fi;
-  wrongDisks = BIT(n);
+  wrongDisks = wrongDisks | BIT(n);
   replicas[n].log = e;
   replicas[n].term = entries[e].term;
   replicas[n].hasVoted = false;
@@ -383,14 +397,15 @@ inline Answer(responder, n, reportedLog) {
   (HAS_RACE(recovery_keeps_membership) -> votersOf(n) : entries[bestLog(n)].voters)
 /* The proof stands in for the revoked voter's answer, while that voter's own recovery needs every peer. */
 #define hasProofInForce(n) \
-  (replicas[n].answerHasProof && n != proof.node && CONTAINS(recoveryVoters(n), n) \
+  (replicas[n].answerHasProof && revealsLaterStarts(n) && n != proof.node && CONTAINS(recoveryVoters(n), n) \
    && (knownRestartsOf(proof.node, n) == proof.restarts || HAS_RACE(revocation_outlives_return)) \
    && (!proof.namesToken || isTokenCancelled || HAS_RACE(token_is_not_cancelled)) \
    && entries[bestLog(n)].origin == proof.membership && COUNT(recoveryVoters(n)) <= 4 \
    && isMajority(replicas[n].answers | BIT(proof.node), recoveryVoters(n)))
 #define canAcceptFloor(n) \
   (replicas[n].answers != 0 && replicas[n].phase != RESUMING && reachesReportedCommit(n, bestLog(n)) \
-   && (isMajority(replicas[n].answers, recoveryVoters(n)) || hasProofInForce(n) \
+   && isAllowedByWitnesses(n) \
+   && (isMajority(replicas[n].answers, recoveryVoters(n)) || hasProofInForce(n) || replacesAnswer(n) \
        || (HAS_RACE(recovery_quorum_too_small) && !isMajority(~replicas[n].answers, recoveryVoters(n)))))
 inline AcceptFloor(n) {
   printf("STEP AcceptFloor node=%d term=%d last_entry=%d\n", n, replicas[n].term, bestLog(n));
@@ -477,7 +492,7 @@ inline RedeemToken(n) {
 /* A start that recovers with a new incarnation may leave the token unused, but its peers know of it. */
 #define canResume(n) \
   (replicas[n].phase == RESUMING && CONTAINS(grantedTokens, n) && CONTAINS(votersOf(n), n) \
-   && isMajority(replicas[n].answers | BIT(n), votersOf(n)) \
+   && isMajority(replicas[n].answers | BIT(n), votersOf(n)) && revealsLaterStarts(n) \
    && membershipOf(bestLog(n)) == membershipOf(replicas[n].log))
 inline Resume(n) {
   printf("STEP Resume node=%d\n", n);

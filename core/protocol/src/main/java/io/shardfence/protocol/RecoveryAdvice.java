@@ -3,6 +3,7 @@ package io.shardfence.protocol;
 import io.shardfence.protocol.wire.DiskEvidence;
 import io.shardfence.protocol.wire.WaitingGroup;
 import io.shardfence.protocol.wire.WaitingReplica;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -27,12 +28,38 @@ public record RecoveryAdvice(IntFunction<String> nodeNames, IntPredicate isKnown
                     .forEach(missing -> group.addMissingNodes(nodeNames.apply(missing)));
             return group.setRemedy(OUTDATED_DISK_REMEDY).build();
         }
+        if (waiting.getLacksCommitWitness() || waiting.getUnreachedWitnessIndex() > 0) {
+            return describeWitnessWait(node, waiting, group);
+        }
         if (waiting.getUnreachedCommitIndex() == 0 && (waiting.getCatchingUp() || missingNodes.isEmpty())) {
             return group.setRemedy("none needed: it is catching up").build();
         }
         missingNodes.forEach(missing -> group.addMissingNodes(nodeNames.apply(missing)));
         waiting.getDisksList().forEach(disk -> group.addEvidence(describeDisk(disk, waiting.getGroup())));
         return group.setRemedy(describeRemedy(node, waiting)).build();
+    }
+
+    private WaitingGroup describeWitnessWait(int node, WaitingReplica waiting, WaitingGroup.Builder group) {
+        List<Integer> missingNodes = new ArrayList<>(waiting.getMissingNodesList());
+        waiting.getDisksList().forEach(disk -> group.addEvidence(describeDisk(disk, waiting.getGroup())));
+        if (waiting.getLacksCommitWitness()) {
+            missingNodes.addAll(waiting.getMissingCommitWitnessesList());
+            group.setRemedy("it needs its third replica or one of its commit witnesses, so start one of "
+                    + joinNames(missingNodes) + "; if that is impossible, " + TRUST_COMMAND
+                    + " goes on, and loses data if a remaining disk is old");
+        } else {
+            group.setRemedy("a commit witness has recorded entry " + waiting.getUnreachedWitnessIndex()
+                    + ", which no replica that has answered holds; "
+                    + (missingNodes.isEmpty() ? "" : "start " + joinNames(missingNodes) + ", and ")
+                    + "check that each replica runs on its latest disk"
+                    + (waiting.getTrustResumes()
+                            ? ". If those disks are lost, " + TRUST_COMMAND
+                                    + " goes on, and gives up the acknowledged writes up to that entry that the logs lack"
+                            : ""));
+        }
+        (missingNodes.isEmpty() ? List.of(node) : missingNodes)
+                .forEach(missing -> group.addMissingNodes(nodeNames.apply(missing)));
+        return group.build();
     }
 
     /** A node that has started with the marker of a volume snapshot has opened no group, and is itself what they miss. */
@@ -119,7 +146,11 @@ public record RecoveryAdvice(IntFunction<String> nodeNames, IntPredicate isKnown
         }
         String emptyDisks = "the disk is empty on " + joinNames(empty);
         if (!stopped.isEmpty()) {
-            String remedy = "start " + joinNames(stopped);
+            String remedy = "start " + joinNames(stopped)
+                    + (waiting.getMissingCommitWitnessesCount() == 0
+                            ? ""
+                            : " (a commit witness is missing too: " + joinNames(waiting.getMissingCommitWitnessesList())
+                                    + ")");
             return !waiting.getTrustResumes() || !unanswering.isEmpty()
                     ? remedy
                     : remedy + "; if that is impossible, " + TRUST_COMMAND + " goes on, "

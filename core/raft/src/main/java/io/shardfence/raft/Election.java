@@ -4,9 +4,15 @@ import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.Scheduler;
 import io.shardfence.protocol.wire.RaftVoteReply;
 import io.shardfence.protocol.wire.RaftVoteRequest;
+import io.shardfence.protocol.wire.RaftWitnessReply;
+import io.shardfence.protocol.wire.RaftWitnessRequest;
+import io.shardfence.protocol.wire.WaitingReplica;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +26,7 @@ final class Election {
     private static final long RETRY_MS = 60;
     private static final int MAX_BACKOFF_EXPONENT = 3;
     private static final int PRE_VOTES_PER_BACKOFF_STEP = 8;
+    private static final int MAX_UNWITNESSED_PRE_VOTES = 8;
     private static final int LEARNER_DELAY_PRE_VOTES = 16;
 
     private final RaftGroup group;
@@ -31,6 +38,9 @@ final class Election {
 
     /** The last pre-vote that was refused because this replica still had a leader. */
     private @Nullable EarlyPreVote earlyPreVote;
+
+    /** The consecutive pre-votes that a majority granted, and that failed for lack of a commit witness. */
+    private int unwitnessedPreVoteCount;
 
     private boolean leaderLost;
     private int leaderlessTermCount;
@@ -47,6 +57,7 @@ final class Election {
         closeBallots();
         cancelTimer();
         leaderlessTermCount = 0;
+        unwitnessedPreVoteCount = 0;
         preVoteCount = 0;
     }
 
@@ -127,6 +138,48 @@ final class Election {
         }
     }
 
+    /**
+     * A witness grants every ballot, because the voters decide. It records the term, and tells of later incarnations. Its
+     * start may have lost both, so it counts only if that start preceded the ballot, whose voters would then tell of them.
+     */
+    void onWitnessReply(int witness, RaftWitnessReply reply) {
+        if (preVotes != null && preVotes.id() == reply.getRequestId()) {
+            preVotes.witnesses().add(witness);
+            unwitnessedPreVoteCount = 0;
+        } else if (votes != null
+                && votes.id() == reply.getRequestId()
+                && votes.witnessStartIds().getOrDefault(witness, 0L) == reply.getStartId()) {
+            votes.witnesses().add(witness);
+        }
+        actOnWonBallot(reply.getRequestId());
+    }
+
+    boolean lacksWitness() {
+        return unwitnessedPreVoteCount >= MAX_UNWITNESSED_PRE_VOTES
+                && Quorums.hasQuorum(group.getVoters(), host.peers::isAlive);
+    }
+
+    /** It requires {@link #lacksWitness}. */
+    WaitingReplica describeWait() {
+        List<Integer> silentVoters = group.getVoters().stream()
+                .filter(voter -> !host.peers.isAlive(voter))
+                .toList();
+        return WaitingReplica.newBuilder()
+                .setGroup(group.id)
+                .setLacksCommitWitness(true)
+                .addAllMissingNodes(silentVoters)
+                .addAllSilentNodes(silentVoters)
+                .addAllMissingCommitWitnesses(group.witnessQuorum.listWitnesses())
+                .setTrustResumes(true)
+                .build();
+    }
+
+    void waiveMissingWitnesses() {
+        if (lacksWitness()) {
+            group.witnessQuorum.waiveWitnesses(group.witnessQuorum.listWitnesses());
+        }
+    }
+
     private void onPreVoteRequest(int peer, long term, LogPosition position, RaftVoteRequest request) {
         Leader leader = group.getLeaderRole();
         if (leader != null) {
@@ -182,6 +235,9 @@ final class Election {
 
     private void onTimeout() {
         preVoteCount++;
+        if (preVotes != null) {
+            unwitnessedPreVoteCount = hasMajority(preVotes) ? unwitnessedPreVoteCount + 1 : 0;
+        }
         scheduleRetry();
         if (canCampaign()) {
             preVotes = openBallot(true);
@@ -214,7 +270,13 @@ final class Election {
     }
 
     private Ballot openBallot(boolean preVote) {
-        Ballot ballot = new Ballot(host.environment.random().nextLong(), new TreeMap<>());
+        Ballot ballot =
+                new Ballot(host.environment.random().nextLong(), new TreeMap<>(), new TreeMap<>(), new TreeSet<>());
+        Set<Integer> witnesses = group.witnessQuorum.listWitnesses();
+        witnesses.forEach(node -> ballot.witnessStartIds().put(node, host.witnessStartIds.getOrDefault(node, 0L)));
+        group.witnessQuorum.sendRequest(
+                witnesses,
+                RaftWitnessRequest.newBuilder().setRequestId(ballot.id()).setImposesTerm(!preVote));
         LogPosition position = group.log.getLastPosition();
         RaftVoteRequest request = RaftVoteRequest.newBuilder()
                 .setBallotId(ballot.id())
@@ -232,20 +294,31 @@ final class Election {
     }
 
     private void countGrant(int node, long ballotId, boolean needsBranch) {
-        if (isWonAfterGrant(preVotes, node, ballotId, needsBranch)) {
+        Ballot ballot = preVotes != null && preVotes.id() == ballotId ? preVotes : votes;
+        if (ballot != null && ballot.id() == ballotId) {
+            ballot.grants().put(node, needsBranch);
+            actOnWonBallot(ballotId);
+        }
+    }
+
+    private void actOnWonBallot(long ballotId) {
+        if (isWon(preVotes, ballotId)) {
             startVote();
-        } else if (votes != null && isWonAfterGrant(votes, node, ballotId, needsBranch)) {
+        } else if (votes != null && isWon(votes, ballotId)) {
             group.becomeLeader(
                     LeadershipIds.createId(group.getTerm(), (int) ballotId),
                     votes.grants().containsValue(true));
         }
     }
 
-    private boolean isWonAfterGrant(@Nullable Ballot ballot, int node, long ballotId, boolean needsBranch) {
-        if (ballot == null || ballot.id() != ballotId) {
-            return false;
-        }
-        ballot.grants().put(node, needsBranch);
+    private boolean isWon(@Nullable Ballot ballot, long ballotId) {
+        return ballot != null
+                && ballot.id() == ballotId
+                && hasMajority(ballot)
+                && group.witnessQuorum.isSatisfied(ballot.grants()::containsKey, ballot.witnesses()::contains);
+    }
+
+    private boolean hasMajority(Ballot ballot) {
         return ballot.grants().containsKey(host.nodeId)
                 && Quorums.hasQuorum(group.getVoters(), ballot.grants()::containsKey);
     }
@@ -304,6 +377,7 @@ final class Election {
 
     private record EarlyPreVote(int peer, long term, RaftVoteRequest request, long timeMs) {}
 
-    /** {@code grants} tells for each elector whether it requires a branch. */
-    private record Ballot(long id, Map<Integer, Boolean> grants) {}
+    /** {@code grants} tells for each elector whether it requires a branch. {@code witnessStartIds} were known when it opened. */
+    private record Ballot(
+            long id, Map<Integer, Boolean> grants, Map<Integer, Long> witnessStartIds, Set<Integer> witnesses) {}
 }

@@ -9,8 +9,12 @@ import io.shardfence.protocol.env.StateStore;
 import io.shardfence.transfer.Pacer;
 import io.shardfence.transfer.TableTransfers;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The services and counters that all groups of a process share. */
@@ -40,6 +44,13 @@ final class HostContext {
     final StateFlusher flusher;
     final SoleVoterCheck soleVoter = new SoleVoterCheck(this);
     final ShutdownTokens tokens;
+    final WitnessStore witnessStore = new WitnessStore(this);
+
+    /** The start id in the last reply of each commit witness. */
+    final Map<Integer, Long> witnessStartIds = new TreeMap<>();
+
+    /** See {@link RaftHost#setWitnessCandidates}. */
+    IntFunction<List<Integer>> witnessCandidates = group -> List.of();
 
     private final long startTimeMs;
 

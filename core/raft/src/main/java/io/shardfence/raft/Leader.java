@@ -30,6 +30,7 @@ final class Leader {
     final ReadQueue reads = new ReadQueue();
     final LeaderTransfer transfer;
     final MemberProbes probes;
+    final WitnessReplicator witnesses;
 
     private final RaftGroup group;
     private final HostContext host;
@@ -51,11 +52,13 @@ final class Leader {
         startTimeMs = host.getNowMs();
         transfer = new LeaderTransfer(this, group, host);
         probes = new MemberProbes(this, group, host);
+        witnesses = new WitnessReplicator(this, group, host);
         membershipDriver = new MembershipDriver(this, group, host);
     }
 
     void start(boolean startsBranch) {
         updateReplicators();
+        witnesses.start();
         if (startsBranch) {
             host.hitProbe(RaftProbe.BRANCH_STARTED);
             append(Payloads.BRANCH_START, null);
@@ -243,8 +246,19 @@ final class Leader {
         }
     }
 
+    long getCountedIndex(int voter) {
+        return voter == host.nodeId
+                ? group.log.getDurableIndex()
+                : replicators.get(voter).getCountedIndex();
+    }
+
+    long getCountedReadSequence(int voter) {
+        return voter == host.nodeId ? Long.MAX_VALUE : replicators.get(voter).getCountedReadSequence();
+    }
+
     void advanceCommitIndex() {
-        long index = getQuorumValue(group.log.getDurableIndex(), Replicator::getCountedIndex);
+        long index = Math.min(
+                Quorums.getQuorumValue(group.getVoters(), this::getCountedIndex), witnesses.getWitnessedIndex());
         if (index >= firstIndex) {
             group.commitThrough(index, false);
             if (awaitsBranchCommit()) {
@@ -268,13 +282,15 @@ final class Leader {
         for (Replicator replicator : replicators.values()) {
             replicator.flush();
         }
+        witnesses.flush();
         transfer.flush();
         long appliedIndex = group.applier.getAppliedIndex();
         // A follower that was not sent these yet reads the disk, so that it cannot take the cache from other groups.
         group.log.releaseCacheThrough(appliedIndex);
         removeContextsBefore(appliedIndex + 1);
         if (reads.hasRounds() && appliedIndex >= servingIndex) {
-            reads.completeReads(getQuorumValue(Long.MAX_VALUE, Replicator::getCountedReadSequence), appliedIndex);
+            long readSequence = Quorums.getQuorumValue(group.getVoters(), this::getCountedReadSequence);
+            reads.completeReads(Math.min(readSequence, witnesses.getWitnessedReadSequence()), appliedIndex);
         }
     }
 
@@ -290,7 +306,7 @@ final class Leader {
             group.forgetLeader();
             return false;
         }
-        if (Quorums.hasQuorum(group.getVoters(), this::isResponsive)) {
+        if (Quorums.hasQuorum(group.getVoters(), this::isResponsive) && witnesses.hasResponsiveQuorum()) {
             quorumLoss.reset();
         } else {
             waiting = true;
@@ -301,6 +317,7 @@ final class Leader {
                 return false;
             }
         }
+        waiting |= witnesses.onTick();
         waiting |= membershipDriver.onTick();
         waiting |= transfer.onTick();
         waiting |= probes.onTick();

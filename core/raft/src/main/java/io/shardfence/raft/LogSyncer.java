@@ -43,7 +43,7 @@ final class LogSyncer {
     }
 
     void flush() {
-        if (groups.isEmpty() || startTimesMs.size() >= MAX_PENDING_SYNCS) {
+        if ((groups.isEmpty() && !host.witnessStore.needsSync()) || startTimesMs.size() >= MAX_PENDING_SYNCS) {
             return;
         }
         List<Runnable> completions = new ArrayList<>();
@@ -53,6 +53,9 @@ final class LogSyncer {
                 host.logStore.requestSecondSync();
             }
         });
+        if (host.witnessStore.needsSync()) {
+            completions.add(host.witnessStore.prepareSync());
+        }
         lastSyncTimeMs = host.getNowMs();
         startTimesMs.enqueue(lastSyncTimeMs);
         host.logStore.sync(() -> {

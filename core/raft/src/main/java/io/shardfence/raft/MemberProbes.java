@@ -57,7 +57,10 @@ final class MemberProbes {
 
     private GroupHealth describeMembers(long requiredIndex) {
         unlinkedSinceMsByNode.keySet().retainAll(group.log.memberships.getNodes());
-        GroupHealth.Builder health = GroupHealth.newBuilder().setGroup(group.id).setTerm(group.getTerm());
+        GroupHealth.Builder health = GroupHealth.newBuilder()
+                .setGroup(group.id)
+                .setTerm(group.getTerm())
+                .addAllCommitWitnesses(group.log.memberships.getLatest().getCommitWitnessesList());
         for (int node : group.log.memberships.getNodes()) {
             MemberHealth.Builder member = MemberHealth.newBuilder()
                     .setNode(node)

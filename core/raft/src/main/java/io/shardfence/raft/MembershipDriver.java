@@ -25,14 +25,16 @@ final class MembershipDriver {
     /** Returns whether another tick is needed. */
     boolean onTick() {
         MembershipTarget target = group.getTarget();
-        if (target.voters().isEmpty() || group.hasTargetMembers() || group.isMembershipPaused()) {
+        if (target.voters().isEmpty()) {
             return false;
         }
-        // A change before this term's first commit could compete with an uncommitted change of an earlier leader.
-        if (group.isLeader()
-                && group.isMembershipCommitted()
-                && !group.isTransferring()
-                && group.getVoters().contains(host.nodeId)) {
+        if (mayProposeChange()) {
+            replaceWitnesses();
+        }
+        if (group.hasTargetMembers() || group.isMembershipPaused()) {
+            return false;
+        }
+        if (mayProposeChange()) {
             RaftMembership latest = group.log.memberships.getLatest();
             if (target.isInEffect(latest)) {
                 repeatMembership();
@@ -41,6 +43,24 @@ final class MembershipDriver {
             }
         }
         return true;
+    }
+
+    /** A change before this term's first commit could compete with an uncommitted change of an earlier leader. */
+    private boolean mayProposeChange() {
+        return group.isLeader()
+                && group.isMembershipCommitted()
+                && !group.isTransferring()
+                && group.getVoters().contains(host.nodeId);
+    }
+
+    /** It copies no data, so no pause holds it back. */
+    private void replaceWitnesses() {
+        RaftMembership latest = group.log.memberships.getLatest();
+        List<Integer> witnesses = leader.witnesses.selectWitnesses();
+        if (witnesses != null && !witnesses.equals(latest.getCommitWitnessesList())) {
+            LOG.debug("group {} changes to commit witnesses {} in term {}", group.id, witnesses, group.getTerm());
+            leader.appendMembership(latest.toBuilder().clearCommitWitnesses().addAllCommitWitnesses(witnesses));
+        }
     }
 
     /**
@@ -54,6 +74,7 @@ final class MembershipDriver {
             leader.appendMembership(RaftMembership.newBuilder()
                     .addAllVoters(latest.getVotersList())
                     .addAllLearners(latest.getLearnersList())
+                    .addAllCommitWitnesses(latest.getCommitWitnessesList())
                     .setTargetVersion(Math.max(group.getTarget().version(), latest.getTargetVersion())));
         }
     }
@@ -79,6 +100,8 @@ final class MembershipDriver {
     private void promoteLearner(List<Integer> voters, List<Integer> learners, List<Integer> leavingVoters) {
         learners.stream()
                 .filter(learner -> host.soleVoter.allowsPromotion(voters, learner))
+                // One disk must not count twice.
+                .filter(learner -> !group.witnessQuorum.listWitnesses().contains(learner))
                 .filter(leader::hasAppliedMembership)
                 .filter(learner -> group.applier.allowsPromotion(learner, leavingVoters))
                 .findFirst()
@@ -126,6 +149,7 @@ final class MembershipDriver {
         leader.appendMembership(RaftMembership.newBuilder()
                 .addAllVoters(voters)
                 .addAllLearners(learners)
+                .addAllCommitWitnesses(latest.getCommitWitnessesList())
                 .setTargetVersion(group.getTarget().version())
                 .setChanged(true));
     }

@@ -12,6 +12,19 @@ final class MembershipHistory {
         return membership.getOriginIndex() != 0 ? membership.getOriginIndex() : membership.getIndex();
     }
 
+    /** Returns whether at most the commit witnesses have changed between the two. */
+    static boolean haveSameMembers(RaftMembership first, RaftMembership second) {
+        return stripWitnesses(first).equals(stripWitnesses(second));
+    }
+
+    private static RaftMembership stripWitnesses(RaftMembership membership) {
+        return membership.toBuilder()
+                .setOriginIndex(getOriginIndex(membership))
+                .clearIndex()
+                .clearCommitWitnesses()
+                .build();
+    }
+
     RaftMembership getLatest() {
         return memberships.get(memberships.size() - 1);
     }

@@ -21,6 +21,10 @@ final class MessageDispatcher {
     }
 
     void dispatch(int peer, RaftMessage message) {
+        if (message.hasWitnessReply()) {
+            onWitnessReply(peer, message);
+            return;
+        }
         if (message.hasIncarnations() && !mergeIncarnations(peer, message)) {
             return;
         }
@@ -70,8 +74,17 @@ final class MessageDispatcher {
             case SHUTDOWN_TOKEN -> group.revocation.onShutdown(peer, message.getShutdownToken());
             case SNAPSHOT_REQUEST -> group.snapshotSender.onRequest(peer, message.getSnapshotRequest());
             case SNAPSHOT_REPLY -> group.snapshotReceiver.onReply(peer, message.getSnapshotReply());
-            case BODY_NOT_SET -> {}
+            case WITNESS_REQUEST, WITNESS_REPLY, BODY_NOT_SET -> {}
         }
+    }
+
+    /** A witness has no incarnation of its own, even if its node has or had a replica. */
+    private void onWitnessReply(int witness, RaftMessage message) {
+        recordIncarnations(witness, message);
+        if (message.getTerm() > group.getTerm()) {
+            group.enterTerm(message.getTerm());
+        }
+        group.witnessQuorum.onReply(witness, message.getTerm(), message.getWitnessReply());
     }
 
     /** These requests may come from a node that is not a member, which must not depose a leader. */
@@ -93,8 +106,7 @@ final class MessageDispatcher {
         }
     }
 
-    /** Returns false if {@code message} comes from an obsolete incarnation of {@code peer}. */
-    private boolean mergeIncarnations(int peer, RaftMessage message) {
+    private void recordIncarnations(int peer, RaftMessage message) {
         RaftIncarnations received = message.getIncarnations();
         for (int position = 0; position < received.getNodesCount(); position++) {
             int node = received.getNodes(position);
@@ -102,7 +114,12 @@ final class MessageDispatcher {
                 onNewIncarnation(node, node == peer && message.hasRecoveryRequest());
             }
         }
-        if (Incarnations.find(received, peer) >= group.state.incarnations.get(peer)) {
+    }
+
+    /** Returns false if {@code message} comes from an obsolete incarnation of {@code peer}. */
+    private boolean mergeIncarnations(int peer, RaftMessage message) {
+        recordIncarnations(peer, message);
+        if (Incarnations.find(message.getIncarnations(), peer) >= group.state.incarnations.get(peer)) {
             return true;
         }
         host.hitProbe(RaftProbe.STALE_INCARNATION_DISCARDED);

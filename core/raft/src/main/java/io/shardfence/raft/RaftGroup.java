@@ -35,6 +35,7 @@ final class RaftGroup implements Replica {
     final Follower follower;
     final Recovery recovery;
     final Revocation revocation;
+    final WitnessQuorum witnessQuorum;
     final Divergence divergence;
     final LogConflicts conflicts;
     final SnapshotSender snapshotSender;
@@ -64,6 +65,7 @@ final class RaftGroup implements Replica {
         follower = new Follower(this, host);
         recovery = new Recovery(this, host);
         revocation = new Revocation(this, host);
+        witnessQuorum = new WitnessQuorum(this, host);
         divergence = new Divergence(this, host);
         conflicts = new LogConflicts(this, host);
         snapshotSender = new SnapshotSender(this, host);
@@ -506,8 +508,11 @@ final class RaftGroup implements Replica {
             host.syncer.request(this);
         }
         revocation.onAudit();
+        witnessQuorum.onAudit();
         if (leaderRole == null) {
             follower.onAudit();
+        } else {
+            leaderRole.witnesses.onAudit();
         }
     }
 

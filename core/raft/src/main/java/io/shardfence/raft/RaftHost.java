@@ -83,7 +83,9 @@ public final class RaftHost {
         host.logStore.setCommitListener(host.pacer::recordLogSync);
         host.pacer.start(host.stateStore::setBackgroundRate);
         host.transfers.start();
-        List<LogStore.RecoveredLog> logs = host.logStore.recover();
+        List<LogStore.RecoveredLog> logs = new ArrayList<>(host.logStore.recover());
+        logs.stream().filter(WitnessStore::isWitnessRecord).forEach(host.witnessStore::restoreRecord);
+        logs.removeIf(WitnessStore::isWitnessRecord);
         Map<Integer, RaftCheckpoint> checkpoints = new TreeMap<>();
         logs.forEach(stored -> checkpoints.put(stored.group(), readCheckedCheckpoint(stored)));
         if (host.replacement != null) {
@@ -97,6 +99,7 @@ public final class RaftHost {
             group.recovery.setDiskTrust(diskTrust.apply(group.id));
             host.groups.put(group.id, group);
         }
+        deleteUntrustedWitnessRecords();
         // These groups were removed after the last flush.
         Stream.concat(
                         StorageFormat.listGroupsWithCheckpoints(host.stateStore).stream(),
@@ -117,6 +120,22 @@ public final class RaftHost {
     public void setDiskTrust(IntFunction<DiskTrust> trustByGroup) {
         diskTrust = trustByGroup;
         host.groups.values().forEach(group -> group.recovery.setDiskTrust(trustByGroup.apply(group.id)));
+        deleteUntrustedWitnessRecords();
+    }
+
+    /** The record in a volume snapshot may be ahead of the restored logs, or behind the present ones. */
+    private void deleteUntrustedWitnessRecords() {
+        host.witnessStore.deleteRecords(group -> diskTrust.apply(group) != DiskTrust.UNPROVED);
+    }
+
+    /** A leader makes the first two of {@code candidatesByGroup} that reply, and are no members, its group's commit witnesses. */
+    public void setWitnessCandidates(IntFunction<List<Integer>> candidatesByGroup) {
+        host.witnessCandidates = candidatesByGroup;
+    }
+
+    /** Returns the commit witnesses in the newest membership of the replica of {@code group}, which must exist. */
+    public List<Integer> getCommitWitnesses(int group) {
+        return host.groups.get(group).log.memberships.getLatest().getCommitWitnessesList();
     }
 
     /** Returns whether this process has a replica of {@code group} that is neither empty nor in need of a snapshot. */
@@ -238,7 +257,9 @@ public final class RaftHost {
         host.peers.onBatch(peer, batch);
         for (RaftMessage message : batch.getMessagesList()) {
             RaftGroup group = host.groups.get(message.getGroup());
-            if (group != null) {
+            if (message.hasWitnessRequest()) {
+                host.witnessStore.onRequest(peer, message);
+            } else if (group != null) {
                 group.dispatcher.dispatch(peer, message);
             } else if (message.hasFollowerCommitIndex()) {
                 host.outbox.add(peer, Lane.CONTROL, MessageDispatcher.createResignation(message));
@@ -298,11 +319,12 @@ public final class RaftHost {
         return host.storeDamaged;
     }
 
-    /** Returns the replicas that have not yet durably caught up with enough peers since they started. */
+    /** Returns the replicas that have not yet durably caught up with enough peers since they started, or that lack a commit witness. */
     public List<WaitingReplica> getWaitingReplicas() {
         return host.groups.values().stream()
-                .filter(group -> !group.recovery.isComplete())
-                .map(group -> group.recovery.describeWait())
+                .filter(group -> !group.recovery.isComplete() || group.election.lacksWitness())
+                .map(group ->
+                        group.recovery.isComplete() ? group.election.describeWait() : group.recovery.describeWait())
                 .toList();
     }
 
@@ -358,7 +380,8 @@ public final class RaftHost {
 
     /** Returns whether {@link #trustDisks} would end the wait of this replica of {@code group}. */
     public boolean canTrustDisk(int group) {
-        return hasGroup(group) && host.groups.get(group).recovery.canTrustDisk();
+        RaftGroup replica = host.groups.get(group);
+        return replica != null && (replica.recovery.canTrustDisk() || replica.election.lacksWitness());
     }
 
     /** Lets waiting replicas go on without their missing peers. If a disk is old, this can lose committed entries. */
@@ -370,6 +393,7 @@ public final class RaftHost {
             host.replacement.preventDeletion();
         }
         groups.forEach(group -> group.recovery.trustDisk());
+        host.groups.values().forEach(group -> group.election.waiveMissingWitnesses());
     }
 
     /** Lets the replica go on without its missing peers, unless it has begun another recovery since it was permitted to. */

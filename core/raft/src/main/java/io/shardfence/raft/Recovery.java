@@ -9,6 +9,8 @@ import io.shardfence.protocol.wire.RaftMembership;
 import io.shardfence.protocol.wire.RaftRecoveryReply;
 import io.shardfence.protocol.wire.RaftRecoveryRequest;
 import io.shardfence.protocol.wire.RaftRevocation;
+import io.shardfence.protocol.wire.RaftWitnessReply;
+import io.shardfence.protocol.wire.RaftWitnessRequest;
 import io.shardfence.protocol.wire.WaitingReplica;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -29,6 +31,7 @@ import org.slf4j.LoggerFactory;
  * floor it does not campaign, and votes only for candidates that have reached it, as if it held that log.
  *
  * <p>Two proofs let it go on beside a dead voter: a {@link Revocation} in an answer, and its own {@link ShutdownTokens token}.
+ * So do the {@link WitnessAnswers answers} of both commit witnesses.
  */
 final class Recovery {
     private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
@@ -41,6 +44,7 @@ final class Recovery {
     private final RaftGroup group;
     private final HostContext host;
     private final Map<Integer, RaftRecoveryReply> answers = new TreeMap<>();
+    private final WitnessAnswers witnessAnswers;
     /** The peers whose answers wait for the disk, so that a hung disk queues one for each. */
     private final Set<Integer> unansweredPeers = new TreeSet<>();
 
@@ -76,6 +80,7 @@ final class Recovery {
     Recovery(RaftGroup group, HostContext host) {
         this.group = group;
         this.host = host;
+        witnessAnswers = new WitnessAnswers(host);
         storedToken = group.state.shutdownToken;
     }
 
@@ -113,6 +118,7 @@ final class Recovery {
 
     private void createIncarnation() {
         phase = Phase.ASKING;
+        witnessAnswers.clear();
         group.state.shutdownToken = 0;
         group.state.incarnations.createIncarnation(
                 host.nodeId, host.environment.random().nextInt());
@@ -237,6 +243,12 @@ final class Recovery {
                 .setBlockedByKeptLog(isBlockedByKeptLog && !hasEnoughAnswers())
                 .setRebuildSource(group.conflicts.findRebuildSource(answers));
         describeKeptStores(waiting);
+        if (!hasEnoughAnswers()) {
+            RaftRecoveryReply best = findBest(answers.values());
+            waiting.addAllMissingCommitWitnesses(witnessAnswers.listMissingWitnesses(best.getMembershipsList()));
+            LogPosition witnessed = witnessAnswers.getHighestPosition();
+            waiting.setUnreachedWitnessIndex(getPosition(best).isAtLeast(witnessed) ? 0 : witnessed.index());
+        }
         return waiting.setTrustResumes(group.getLeader() == 0 && canTrustDisk()).build();
     }
 
@@ -271,6 +283,7 @@ final class Recovery {
         RaftRecoveryReply best = findBest(answers.values());
         LOG.warn("node {} trusts its disk for group {} without nodes {}", host.nodeId, group.id, getMissingNodes());
         group.keptCommits.recordOverride(getMissingNodes());
+        group.witnessQuorum.waiveWitnesses(witnessAnswers.listMissingWitnesses(best.getMembershipsList()));
         reportedCommit = RaftAppliedState.getDefaultInstance();
         if (isResuming()) {
             createIncarnation();
@@ -381,6 +394,13 @@ final class Recovery {
         }
     }
 
+    void onWitnessReply(int witness, RaftWitnessReply reply) {
+        if (!isComplete() && reply.getRequestId() == requestId) {
+            witnessAnswers.add(witness, reply);
+            evaluateAnswers();
+        }
+    }
+
     /** A {@code leader} that is no voter here shows a later membership, of which no known peer may be left to answer. */
     void onIgnoredAppend(int leader) {
         if (isResumingCoordinator() && !group.getVoters().contains(leader)) {
@@ -408,6 +428,7 @@ final class Recovery {
             diskTrust = DiskTrust.UNPROVED;
             recoveredIndex = group.log.getLastIndex();
             answers.clear();
+            witnessAnswers.clear();
             reportedCommit = RaftAppliedState.getDefaultInstance();
             group.election.onRecovered();
             group.follower.requestReply();
@@ -451,6 +472,9 @@ final class Recovery {
         for (int node : nodes) {
             group.send(node, Lane.CONTROL, group.createMessageWithIncarnations().setRecoveryRequest(request));
         }
+        group.witnessQuorum.sendRequest(
+                WitnessQuorum.listWitnesses(findBest(answers.values()).getMembershipsList()),
+                RaftWitnessRequest.newBuilder().setRequestId(requestId));
         nextRetryMs = host.getNowMs() + (RETRY_MS << Math.min(retryCount++, MAX_RETRY_EXPONENT));
     }
 
@@ -475,7 +499,8 @@ final class Recovery {
                     && (diskTrust == DiskTrust.RESTORED
                             || host.soleVoter.allowsRecovery(
                                     getLatestMembership(best), best.getLastIndex() <= 1, subset.keySet()))
-                    && areSufficient(subset, best)) {
+                    && areSufficient(subset, best)
+                    && isAllowedByWitnesses(subset, best)) {
                 isBlockedByKeptLog = !coversKeptLog(subset, best);
                 if (isBlockedByKeptLog) {
                     continue;
@@ -489,6 +514,19 @@ final class Recovery {
                 return;
             }
         }
+    }
+
+    /** The witnesses reveal a second wrong disk. None is possible if the peers that have recovered suffice. */
+    private boolean isAllowedByWitnesses(Map<Integer, RaftRecoveryReply> subset, RaftRecoveryReply best) {
+        Set<Integer> recoveredPeers = new TreeSet<>();
+        subset.forEach((node, answer) -> {
+            if (answer.getDiskStatus() == DiskStatus.DISK_STATUS_RECOVERED) {
+                recoveredPeers.add(node);
+            }
+        });
+        return diskTrust == DiskTrust.RESTORED
+                || host.options.recoveryRules().hasEnoughAnswers(host.nodeId, best.getMembershipsList(), recoveredPeers)
+                || witnessAnswers.allowsFloor(getPosition(best), best.getMembershipsList());
     }
 
     /** Returns whether {@code best} has every committed entry of the kept log, even if a peer's disk is old. */
@@ -542,8 +580,12 @@ final class Recovery {
                                 membership.getVotersList(), node -> node == host.nodeId || subset.containsKey(node)))) {
             return true;
         }
-        if (host.options.recoveryRules().hasEnoughAnswers(host.nodeId, best.getMembershipsList(), subset.keySet())) {
+        if (host.options.recoveryRules().hasEnoughAnswers(host.nodeId, best.getMembershipsList(), subset.keySet())
+                || witnessAnswers.makeAnswersSufficient(best.getMembershipsList(), subset.keySet(), answers.keySet())) {
             return true;
+        }
+        if (!witnessAnswers.revealLaterStarts(best.getMembershipsList(), subset.keySet())) {
+            return false;
         }
         for (RaftRecoveryReply answer : subset.values()) {
             RaftRevocation proof = answer.getRevocation();
@@ -571,8 +613,8 @@ final class Recovery {
      */
     private void resumeIfProved() {
         RaftMembership membership = group.log.memberships.getLatest();
-        boolean hasLatestMembership =
-                getLatestMembership(findBest(answers.values())).equals(membership);
+        RaftRecoveryReply best = findBest(answers.values());
+        boolean hasLatestMembership = MembershipHistory.haveSameMembers(getLatestMembership(best), membership);
         if (getDiskStatus() == DiskStatus.DISK_STATUS_TOKEN_USED || (isResumingCoordinator() && !hasLatestMembership)) {
             startNewIncarnation();
         } else if (isBlockedByLog()) {
@@ -582,6 +624,7 @@ final class Recovery {
             }
         } else if (hasGrantedToken()
                 && hasLatestMembership
+                && witnessAnswers.revealLaterStarts(best.getMembershipsList(), answers.keySet())
                 && membership.getVotersList().contains(host.nodeId)
                 && Quorums.hasQuorum(
                         membership.getVotersList(),

@@ -1,9 +1,12 @@
 package io.shardfence.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.shardfence.protocol.wire.RaftMessage;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
@@ -37,6 +40,22 @@ class RandomFaultTest {
 
         assertThat(probes).isEqualTo(EnumSet.complementOf(EnumSet.of(RaftProbe.DIVERGED_LOG_REPLACED)));
         assertThat(restoreProbes).contains(RaftProbe.DIVERGED_LOG_REPLACED);
+    }
+
+    @Test
+    void staysSafeAndLiveWithCommitWitnesses() {
+        int witnessedRunCount = 0;
+        for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
+            RandomFaultRun run = createRun(seed);
+            run.hasRestartFaults = seed % 2 == 1;
+            run.cluster.witnessCandidates = List.of(1, 2, 3, 4, 5, 6);
+            List<RaftMessage> readRequests = run.cluster.recordMessages(
+                    (sender, receiver, message) -> message.getWitnessRequest().getReadSequence() > 0);
+            assertThatCode(run::run).as("seed %d", seed).doesNotThrowAnyException();
+            witnessedRunCount += readRequests.isEmpty() ? 0 : 1;
+        }
+
+        assertThat(witnessedRunCount).isGreaterThan((int) SEED_COUNT / 2);
     }
 
     /** Each of these once failed: see journal/decisions/raft-test-strength.md. */

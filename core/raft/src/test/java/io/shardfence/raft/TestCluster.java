@@ -31,6 +31,7 @@ final class TestCluster implements Tracer {
     final Map<Integer, TestNode> nodes = new TreeMap<>();
     final Map<RaftProbe, Integer> probeCounts = new EnumMap<>(RaftProbe.class);
     int preferredLeader;
+    List<Integer> witnessCandidates = List.of();
 
     private final Map<Integer, GroupHistory> histories = new TreeMap<>();
     private final Map<Integer, List<Integer>> targetVoters = new TreeMap<>();

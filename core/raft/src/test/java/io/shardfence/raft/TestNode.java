@@ -38,6 +38,7 @@ final class TestNode implements Endpoint, StateMachine.Factory {
         FakePort port = cluster.network.connect(id, process);
         port.addEndpoint(this);
         host = new RaftHost(port.createEnvironment(cluster), logStore, stateStore, this, cluster.options);
+        host.setWitnessCandidates(group -> cluster.witnessCandidates);
     }
 
     void enableStoreReplacement() {

@@ -44,6 +44,26 @@ enum Bounds {
             RECOVERY_WITH_FOUR_NODES,
             "hasRemovedVoter = true; changesMembership = true; maxProposals = 2; maxRestarts = 2; maxTerm = 2;"
                     + " maxCampaigns = 1; campaigners = 6"),
+    WITNESSED_RECOVERY(Specification.COMMIT_WITNESSES_WITH_THREE_NODES, "maxTerm = 2; maxCampaigns = 1"),
+    WITNESSED_ELECTION(
+            Specification.COMMIT_WITNESSES_WITH_THREE_NODES, "maxTerm = 2; maxCampaigns = 2; maxProposals = 0"),
+    WITNESSED_POSITIONS(
+            Specification.COMMIT_WITNESSES_WITH_THREE_NODES, "maxTerm = 3; maxCampaigns = 2; keepsDisks = true"),
+    WITNESS_RESTART(
+            Specification.COMMIT_WITNESSES_WITH_THREE_NODES,
+            "maxTerm = 2; maxCampaigns = 1; restartsWitness = true; campaigners = 1"),
+    WITNESS_REPLACEMENT(
+            Specification.COMMIT_WITNESSES_WITH_THREE_NODES,
+            "maxTerm = 2; maxCampaigns = 1; replacesWitnesses = true; campaigners = 1"),
+    WITNESSED_MEMBERSHIP(
+            Specification.COMMIT_WITNESSES_WITH_FOUR_NODES,
+            "maxTerm = 2; maxCampaigns = 1; changesMembership = true; campaigners = 1"),
+    WITNESSED_REVOCATION(
+            Specification.COMMIT_WITNESSES_WITH_FOUR_NODES,
+            "maxTerm = 2; maxCampaigns = 2; maxProposals = 0; hasRevokedVoter = true; restartOrder = 20; maxRestarts = 2; campaigners = 5"),
+    TWO_OLD_DISKS(
+            Specification.COMMIT_WITNESSES_WITH_THREE_NODES,
+            "maxTerm = 2; maxCampaigns = 1; awaitsAllAnswers = true; restartOrder = 1; maxRestarts = 2; campaigners = 1"),
     REVOCATION(RECOVERY_WITH_FOUR_NODES, "revokesVoter = true; maxTerm = 2"),
     REVOKED_VOTER_RETURNS(
             RECOVERY_WITH_FOUR_NODES,

@@ -45,6 +45,34 @@ public enum Race implements KnownRace {
             Bounds.REPLICA_REPLACEMENT, "CommittedEntrySurvives", "Recovery ignores a newer membership in an answer."),
     REPORTED_COMMIT_IGNORED(
             Bounds.REMOVED_VOTER, "CommittedEntrySurvives", "Recovery ignores the commits that answers report."),
+    WITNESS_PRECEDES_DATA(
+            Bounds.WITNESSED_POSITIONS,
+            "WitnessIsNotAhead",
+            "A commit witness gets a position before a majority holds it."),
+    ELECTION_SKIPS_WITNESS(
+            Bounds.WITNESSED_ELECTION,
+            "OneLeaderPerTerm",
+            "Two of three voters elect a leader without a commit witness."),
+    ONE_WITNESS_REPLACES_ANSWER(
+            Bounds.WITNESSED_RECOVERY,
+            "CommittedEntrySurvives",
+            "One commit witness counts as an answer to a recovery."),
+    WITNESS_START_IGNORED(
+            Bounds.WITNESS_RESTART,
+            "CommittedEntrySurvives",
+            "A commit witness counts for an entry from before its start."),
+    WITNESS_CHANGE_IS_NOT_JOINT(
+            Bounds.WITNESS_REPLACEMENT,
+            "CommittedEntrySurvives",
+            "A change of the commit witnesses commits without an old one."),
+    THREE_VOTERS_SKIP_WITNESS(
+            Bounds.WITNESSED_MEMBERSHIP,
+            "CommittedEntrySurvives",
+            "Three of four voters commit without a commit witness."),
+    PROOF_SKIPS_WITNESS(
+            Bounds.WITNESSED_REVOCATION,
+            "OneLeaderPerTerm",
+            "A revocation is used without the answer of a commit witness."),
     REVOCATION_PRECEDES_ENTRIES(
             Bounds.REVOCATION,
             "CommittedEntrySurvives",

@@ -9,6 +9,8 @@ enum Specification {
     PROTOCOL_LIVENESS("explore.pml", "LIVENESS"),
     RECOVERY_WITH_FOUR_NODES("recovery.pml", "NODES 4"),
     RECOVERY_WITH_FIVE_NODES("recovery.pml", "NODES 5"),
+    COMMIT_WITNESSES_WITH_THREE_NODES("commit_witnesses.pml", "NODES 3"),
+    COMMIT_WITNESSES_WITH_FOUR_NODES("commit_witnesses.pml", "NODES 4"),
     REBUILD("rebuild.pml", "REPLICAS 3"),
     REPLACEMENT("replacement.pml", "REPLICAS 3"),
     TABLES("tables.pml", "FILES 2"),

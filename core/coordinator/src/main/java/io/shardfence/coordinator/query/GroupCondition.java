@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,10 @@ import org.jspecify.annotations.Nullable;
  * @param outage why the group serves nothing, or null
  */
 record GroupCondition(
-        int group, List<MemberHealth> members, @Nullable String outage) {
+        int group,
+        List<MemberHealth> members,
+        List<Integer> commitWitnesses,
+        @Nullable String outage) {
     boolean isServing() {
         return outage == null;
     }
@@ -99,6 +103,13 @@ record GroupCondition(
                                 .allMatch(nodes -> hasQuorumWithout(stoppedMembers, nodes)
                                         && stoppedMembers.stream()
                                                 .allMatch(node -> canRecover(node, stoppedMembers, nodes))));
+    }
+
+    /** Returns whether all voters or one commit witness would be left, which a commit needs besides a quorum. */
+    boolean keepsCommitWitnessWithout(Set<Integer> stoppedNodes, IntPredicate isReachable) {
+        return commitWitnesses.isEmpty()
+                || commitWitnesses.stream().anyMatch(node -> !stoppedNodes.contains(node) && isReachable.test(node))
+                || members.stream().allMatch(member -> isUsable(member) && !stoppedNodes.contains(member.getNode()));
     }
 
     GroupProblem describeProblem(IntFunction<String> nodeNames) {

@@ -174,7 +174,8 @@ public record HealthQueries(LeaderContext context, HealthProber prober) {
             List<NodeInfo> stoppedNodes, String description, List<GroupCondition> groups) {
         Set<Integer> ids = stoppedNodes.stream().map(NodeInfo::getId).collect(Collectors.toCollection(TreeSet::new));
         List<GroupCondition> failing = groups.stream()
-                .filter(group -> !group.keepsQuorumWithout(ids, listTargetVoters(group.group())))
+                .filter(group -> !group.keepsQuorumWithout(ids, listTargetVoters(group.group()))
+                        || !group.keepsCommitWitnessWithout(ids, context.liveness()::isReachable))
                 .toList();
         return createReply(failing)
                 .setSummary(
@@ -232,7 +233,7 @@ public record HealthQueries(LeaderContext context, HealthProber prober) {
             List<MemberHealth> members = listTargetVoters(group).stream()
                     .map(node -> createVoter(node, getProcessState(group, node)))
                     .toList();
-            return new GroupCondition(group, members, "no leader reports");
+            return new GroupCondition(group, members, List.of(), "no leader reports");
         }
         List<MemberHealth> voters =
                 health.getMembersList().stream().filter(MemberHealth::getVoter).toList();
@@ -252,7 +253,7 @@ public record HealthQueries(LeaderContext context, HealthProber prober) {
             outage =
                     "its leader is not verified, which after a start of all nodes needs the coordinators and most witness shards";
         }
-        return new GroupCondition(group, health.getMembersList(), outage);
+        return new GroupCondition(group, health.getMembersList(), health.getCommitWitnessesList(), outage);
     }
 
     /** A shard serves from its first directive on. The fence of a recovery resets its sequence, but not that. */

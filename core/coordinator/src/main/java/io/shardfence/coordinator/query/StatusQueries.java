@@ -287,6 +287,9 @@ public record StatusQueries(
                 .setByteCount(context.reports().getReport(id).getByteCount())
                 .addAllReplicas(
                         shard.getReplicasList().stream().map(this::getNodeName).toList())
+                .addAllCommitWitnesses(condition.commitWitnesses().stream()
+                        .map(this::getNodeName)
+                        .toList())
                 .setLiveReplicaCount(condition.getUsableCount())
                 .setSpareReplicaCount(condition.getSpareCount())
                 .setAvailable(

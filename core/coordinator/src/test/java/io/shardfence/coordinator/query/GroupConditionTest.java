@@ -21,7 +21,7 @@ class GroupConditionTest {
                 voter.setNode(1).setState(ReplicaState.REPLICA_STATE_USABLE).build();
         voter.setState(ReplicaState.REPLICA_STATE_RECEIVING_SNAPSHOT).setAcknowledgesWrites(acknowledgesWrites);
         GroupCondition group = new GroupCondition(
-                0, List.of(leader, voter.setNode(2).build(), voter.setNode(3).build()), null);
+                0, List.of(leader, voter.setNode(2).build(), voter.setNode(3).build()), List.of(), null);
         assertThat(group.describeProblem(String::valueOf).getSeverity()).isEqualTo(expectedSeverity);
         assertThat(group.listVoters()).noneMatch(node -> group.keepsQuorumWithout(Set.of(node), group.listVoters()));
     }
@@ -38,7 +38,7 @@ class GroupConditionTest {
                 .toList();
         members.get(2).addSuspectedMembers(2);
         GroupCondition group = new GroupCondition(
-                0, members.stream().map(MemberHealth.Builder::build).toList(), null);
+                0, members.stream().map(MemberHealth.Builder::build).toList(), List.of(), null);
 
         assertThat(group.keepsQuorumWithout(Set.of(2), group.listVoters())).isEqualTo(expected);
     }
@@ -56,7 +56,7 @@ class GroupConditionTest {
                                         : ReplicaState.REPLICA_STATE_USABLE)
                         .build())
                 .toList();
-        GroupCondition group = new GroupCondition(0, members, null);
+        GroupCondition group = new GroupCondition(0, members, List.of(), null);
 
         assertThat(group.keepsQuorumWithout(Set.of(1, 2, 99), group.listVoters()))
                 .isEqualTo(expected);
@@ -71,9 +71,28 @@ class GroupConditionTest {
                         .setState(ReplicaState.REPLICA_STATE_USABLE)
                         .build())
                 .toList();
-        GroupCondition group = new GroupCondition(0, members, null);
+        GroupCondition group = new GroupCondition(0, members, List.of(), null);
 
         assertThat(group.keepsQuorumWithout(Set.of(1), List.of(2, 3, 4))).isTrue();
         assertThat(group.keepsQuorumWithout(Set.of(1, 4), List.of(2, 3, 4))).isFalse();
+    }
+
+    @Test
+    void voterMayNotRestartWithoutACommitWitness() {
+        List<MemberHealth> members = IntStream.rangeClosed(1, 3)
+                .mapToObj(node -> MemberHealth.newBuilder()
+                        .setNode(node)
+                        .setVoter(true)
+                        .setState(ReplicaState.REPLICA_STATE_USABLE)
+                        .build())
+                .toList();
+        GroupCondition group = new GroupCondition(0, members, List.of(4, 5), null);
+
+        assertThat(group.keepsCommitWitnessWithout(Set.of(1, 4), node -> true)).isTrue();
+        assertThat(group.keepsCommitWitnessWithout(Set.of(4, 5), node -> true)).isTrue();
+        assertThat(group.keepsCommitWitnessWithout(Set.of(1, 4, 5), node -> true))
+                .isFalse();
+        assertThat(group.keepsCommitWitnessWithout(Set.of(1, 4), node -> node != 5))
+                .isFalse();
     }
 }
