@@ -1,6 +1,10 @@
-# stalls-7: two of three wait after all have stopped (partly fixed)
+# stalls-7: two of three wait after all have stopped (fixed, from five servers on)
 
 **Found by** a model testing stalls. All nodes were killed, and one of a group's three did not return. For three coordinators a clean shutdown sufficed.
+
+## Fixed: a power cut among five or more servers
+
+[Commit witnesses](../decisions/commit-witnesses.md) are the nodes outside the group that the first proof below asks for. `guarantees/stalls_7.py` kills seven servers under load, starts six and checks every row.
 
 ## Fixed: the coordinators' clean shutdown
 
@@ -25,7 +29,7 @@ The model now has two nodes with tokens, which may be revoked or give them up. I
 
 **Tests.** `CoordinatorShutdownTest`, and the model's `coordinator-tokens`. Seeded runs now seal coordinators too.
 
-## Why the rest has no fix
+## Why three machines have no fix
 
 The proofs assume that two of three replicas commit while the third is slow (promise 8), that one disk in each group may be any earlier copy of itself (promise 9), and that safety rests on no clock.
 In each, A and B return and C does not.

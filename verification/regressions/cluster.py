@@ -136,6 +136,9 @@ class Cluster:
 
         wait_until(is_healthy, "a healthy cluster")
 
+    def wait_for_commit_witnesses(self) -> None:
+        wait_until(lambda: all(shard["commit_witnesses"] for shard in self.get_shards()), "the commit witnesses")
+
     def wait_until_listening(self, *names: str) -> None:
         """Asks the servers `names` themselves, because the coordinator's view may predate their restart."""
         wait_until(

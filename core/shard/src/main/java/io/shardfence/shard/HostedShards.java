@@ -87,6 +87,7 @@ final class HostedShards implements StateMachine.Factory {
             return;
         }
         appliedTopology = topology;
+        raftHost.setWitnessCandidates(new WitnessCandidates(topology)::getCandidates);
         for (ShardInfo info : topology.getShardsList()) {
             if (!isAssigned(info)) {
                 raftHost.removeGroupUnlessAddedAgain(info.getId(), topology.getVersion());

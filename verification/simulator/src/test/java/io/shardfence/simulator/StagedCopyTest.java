@@ -12,7 +12,6 @@ import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeDisk;
 import io.shardfence.fakes.FakeNetwork;
 import io.shardfence.fakes.FakeTableFiles;
-import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.JobState;
@@ -237,19 +236,24 @@ class StagedCopyTest {
     }
 
     @Test
-    void committedCopySurvivesAnAbsentMemberAndOldDisksOfBothHoldersAtOnce() {
+    void lossOfACommittedCopyOnOldDisksOfBothHoldersIsReportedUntilOneGetsItsDiskBack() {
         List<FakeDisk> oldDisks = commitCopyWithoutFollower();
+        FakeDisk currentDisk = recipients.get(0).getDisk();
 
         for (int index = 0; index < 2; index++) {
             recipients.get(index).replaceDisk(oldDisks.get(index));
         }
         recipients.forEach(SimulatedNode::start);
 
-        KnownBugs.expectFailure("disks-1", () -> {
-            // The simulator's own check fails as soon as a committed entry is replaced.
-            cluster.getScheduler().runFor(TIMEOUT_MS);
-            recipients.forEach(this::waitForAllRows);
-        });
+        // The simulator's own check fails as soon as a committed entry is replaced.
+        cluster.getScheduler().runFor(TIMEOUT_MS);
+        assertThat(recipients)
+                .allSatisfy(node -> assertThat(node.getRaftHost().getWaitingReplicas())
+                        .anyMatch(waiting -> waiting.getGroup() == 1 && waiting.getUnreachedWitnessIndex() > 0));
+
+        recipients.get(0).replaceDisk(currentDisk);
+        recipients.get(0).start();
+        recipients.forEach(this::waitForAllRows);
     }
 
     @Test

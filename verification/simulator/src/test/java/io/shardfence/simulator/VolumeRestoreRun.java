@@ -42,6 +42,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 
 /**
  * One seed of the manual's volume snapshots: under a hold every disk is copied at another moment, all are put back, and the
@@ -276,10 +277,26 @@ final class VolumeRestoreRun {
             scheduler.runFor(Draws.drawLogUniform(random, 100, 5_000));
             injectFaults(nodes.subList(0, count), random.nextInt(2));
         }
-        simulation.waitUntil("the stop returns", () -> !stopReplies.isEmpty());
-        assertThat(stopReplies.get(0).getCommand().getOutcome().getStatus()).isEqualTo(OUTCOME_STATUS_OK);
+        if (procedure == Procedure.UNANNOUNCED) {
+            // To a commit witness whose volume was copied last, this restore is a loss of acknowledged writes.
+            scheduler.repeat(
+                    1_000,
+                    () -> nodes.stream()
+                            .filter(VolumeRestoreRun::reportsLostEntries)
+                            .forEach(node -> node.getProcess().defer(node.getRaftHost()::trustDisks)));
+        }
+        BooleanSupplier hasResumed =
+                () -> !stopReplies.isEmpty() && nodes.stream().allMatch(node -> node.isRecovered(topology));
         simulation.waitUntil(
-                "every node has recovered", () -> nodes.stream().allMatch(node -> node.isRecovered(topology)));
+                "the stop returns and every node has recovered, or a shard waits for the restore",
+                () -> hasResumed.getAsBoolean()
+                        || (procedure == Procedure.UNMARKED
+                                && nodes.stream().allMatch(SimulatedNode::isRunning)
+                                && nodes.stream().anyMatch(VolumeRestoreRun::reportsLostEntries)));
+        boolean awaitsRestore = !hasResumed.getAsBoolean();
+        if (!awaitsRestore) {
+            assertThat(stopReplies.get(0).getCommand().getOutcome().getStatus()).isEqualTo(OUTCOME_STATUS_OK);
+        }
         if (procedure == Procedure.UNMARKED) {
             client.process().crash();
             assertThat(Operators.runCommand(simulation, Commands.createVolumeRestore("restore", true), TIMEOUT_MS)
@@ -288,6 +305,17 @@ final class VolumeRestoreRun {
             restartClient();
             resumeJob();
         }
+        if (awaitsRestore) {
+            runCommand(Commands.createStop("audit", "audit"));
+            simulation.waitWhile(simulation::findUnrecoveredPart);
+        }
+    }
+
+    private static boolean reportsLostEntries(SimulatedNode node) {
+        return node.isRunning()
+                && node.getRaftHost().getWaitingReplicas().stream()
+                        .anyMatch(waiting ->
+                                waiting.getUnreachedWitnessIndex() > 0 && waiting.getMissingNodesCount() == 0);
     }
 
     /** The job may have committed before the snapshots. */
