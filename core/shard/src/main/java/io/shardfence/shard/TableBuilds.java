@@ -70,7 +70,10 @@ final class TableBuilds {
     void onRequest(int peer, BuildRequest request) {
         long buildId = request.getBuildId();
         Build build = builds.get(buildId);
-        if (request.getReleased()) {
+        if (peer < 0) {
+            // A client must not read a repository with the secrets of a job.
+            return;
+        } else if (request.getReleased()) {
             deleteBuild(buildId);
         } else if (build != null) {
             build.expiryTimeMs = env.scheduler().getNowMs() + IDLE_TIMEOUT_MS;
@@ -120,7 +123,6 @@ final class TableBuilds {
         Build build = new Build(new TableBuild(request.getSpec(), store), reply);
         build.expiryTimeMs = env.scheduler().getNowMs() + IDLE_TIMEOUT_MS;
         builds.put(request.getBuildId(), build);
-        store.recordMoveActivity();
         workers.startTask(source, access.get(), build.task, failure -> {
             recordResult(build, failure);
             if (build.equals(builds.get(request.getBuildId()))) {

@@ -25,9 +25,16 @@ final class TransferControl {
         server.pacer().setClusterBudgetUs(decodeBudgetUs(heartbeat.getLatencyBudgetUs()));
     }
 
-    /** Tells the pacer and the store about open moves, also on followers. Must run more than once a second. */
+    /** Tells the pacer and the store about open moves and loads, also on followers. Must run more than once a second. */
     void reportOpenMoves(List<ShardView> shards) {
         for (ShardView shard : shards) {
+            if (shard.state().getFence().hasLoad()) {
+                server.store().recordMoveActivity();
+                if (!shard.state().isCurrentRestoreToken(0)) {
+                    // A restore has no users whose latency it could raise.
+                    server.pacer().leaseBudgetUs(decodeBudgetUs(0));
+                }
+            }
             for (Copy copy : shard.state().getCopies().getAll()) {
                 if (copy.getMoveId() != 0) {
                     server.store().recordMoveActivity();

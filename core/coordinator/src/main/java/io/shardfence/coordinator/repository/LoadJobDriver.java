@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 final class LoadJobDriver implements RepositoryJobDriver {
     /** The job fails once no shard has advanced for this multiple of its timeout. */
     private static final int STALL_TIMEOUT_FACTOR = 4;
-    /** A pause of this length is shown as a wait, if some shard names a reason. */
+    /** A pause of one shard is shown as a wait from this length on, if there is a reason for it. */
     private static final long MIN_WAIT_MS = 2_000;
     /** Bounds the share of the leader's time that summing the reports takes. */
     private static final int SHARDS_PER_MS = 50;
@@ -31,9 +31,12 @@ final class LoadJobDriver implements RepositoryJobDriver {
     private final RunningJob job;
     private final LeaderContext context;
     private final LoadSpec spec;
-    /** The highest step count of each shard, which survives a report that has expired. */
+    /** The last step count of each shard. It falls if the disks of the shard are rolled back. */
     private final Int2LongLinkedOpenHashMap stepCounts = new Int2LongLinkedOpenHashMap();
 
+    private final Int2LongLinkedOpenHashMap advanceTimesMs = new Int2LongLinkedOpenHashMap();
+
+    /** The last time at which any shard advanced. */
     private long advanceTimeMs;
     private long nextSumMs = Long.MIN_VALUE;
 
@@ -42,6 +45,7 @@ final class LoadJobDriver implements RepositoryJobDriver {
         context = job.getContext();
         spec = LoadJobActions.getSpec(job.getRecord().getCommand());
         advanceTimeMs = context.getNowMs();
+        advanceTimesMs.defaultReturnValue(advanceTimeMs);
     }
 
     @Override
@@ -82,13 +86,14 @@ final class LoadJobDriver implements RepositoryJobDriver {
                 return;
             } else if (!isLoaded(shard, report)) {
                 isComplete = false;
-                problem = problem.isEmpty() ? describeProblem(shard, report) : problem;
+                boolean waits = context.getNowMs() - advanceTimesMs.get(shard) >= Math.min(MIN_WAIT_MS, getStallTimeoutMs());
+                problem = waits && problem.isEmpty() ? describeProblem(shard, report) : problem;
             }
         }
         JobProgress progress = describeProgress(totals);
         job.setProgress(progress);
         long idleMs = context.getNowMs() - advanceTimeMs;
-        job.setWaitReason(idleMs >= Math.min(MIN_WAIT_MS, getStallTimeoutMs()) ? problem : "");
+        job.setWaitReason(problem);
         if (isComplete && spec.hasExpectedRowCount() && totals.getRowCount() != spec.getExpectedRowCount()) {
             job.failJob(Outcomes.createRejected("the shards have loaded " + totals.getRowCount()
                     + " rows, but the backup has " + spec.getExpectedRowCount()));
@@ -149,9 +154,11 @@ final class LoadJobDriver implements RepositoryJobDriver {
 
     private void addReport(LoadProgress.Builder totals, int shard, LoadReport report) {
         LoadProgress progress = report.getProgress();
-        if (progress.getStepCount() > stepCounts.get(shard)
-                || (report.getAwaitsRebuild() && context.reports().getLeaderNode(shard) != 0)) {
+        if (progress.getStepCount() != stepCounts.get(shard) && progress.getLoadId() != 0) {
             stepCounts.put(shard, progress.getStepCount());
+            advanceTimeMs = context.getNowMs();
+            advanceTimesMs.put(shard, advanceTimeMs);
+        } else if (report.getAwaitsRebuild() && context.reports().getLeaderNode(shard) != 0) {
             advanceTimeMs = context.getNowMs();
         }
         totals.setChunkCount(totals.getChunkCount() + progress.getChunkCount())
