@@ -26,7 +26,7 @@ public final class TableSizeEstimator implements LoadWorkers.RowVisitor {
     private static final int STORE_BLOCK_BYTES = 16 << 10;
     private static final int STORE_ZSTD_LEVEL = -1;
     /** A row's position and checksum, which do not compress, and its share of the compressed lengths, trailer and index. */
-    private static final int ROW_OVERHEAD_BYTES = 14;
+    private static final int ROW_OVERHEAD_BYTES = 20;
 
     private ByteString block = ByteString.EMPTY;
     private long rowByteCount;
