@@ -100,7 +100,7 @@ public final class JobText {
 
     private static String describeProgress(Job job) {
         JobProgress progress = job.getProgress();
-        if (job.hasRepository()) {
+        if (job.hasRepository() && progress.getChunksTotal() == 0) {
             return progress.getItemsDone() + "/" + progress.getItemsTotal() + " items, "
                     + Sizes.formatBytes(progress.getBytesDone());
         }

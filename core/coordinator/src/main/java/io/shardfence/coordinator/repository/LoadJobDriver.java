@@ -38,6 +38,7 @@ final class LoadJobDriver implements RepositoryJobDriver {
 
     /** The last time at which any shard advanced. */
     private long advanceTimeMs;
+
     private long nextSumMs = Long.MIN_VALUE;
 
     LoadJobDriver(RunningJob job) {
@@ -86,7 +87,8 @@ final class LoadJobDriver implements RepositoryJobDriver {
                 return;
             } else if (!isLoaded(shard, report)) {
                 isComplete = false;
-                boolean waits = context.getNowMs() - advanceTimesMs.get(shard) >= Math.min(MIN_WAIT_MS, getStallTimeoutMs());
+                boolean waits =
+                        context.getNowMs() - advanceTimesMs.get(shard) >= Math.min(MIN_WAIT_MS, getStallTimeoutMs());
                 problem = waits && problem.isEmpty() ? describeProblem(shard, report) : problem;
             }
         }

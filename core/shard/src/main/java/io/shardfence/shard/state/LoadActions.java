@@ -1,6 +1,7 @@
 package io.shardfence.shard.state;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.StorePage;
 import io.shardfence.protocol.env.StoreSnapshot;
@@ -118,10 +119,15 @@ public final class LoadActions {
             loads.updateProgress(LoadProgress.newBuilder());
             return;
         } else if (!fence.hasLoad()) {
-            // An unfinished restore keeps its staged rows for its next job, unless chunks move meanwhile.
-            if (fence.getRestore().getRestoreId() != progress.getLoadId()
-                    || !state.copies.getAll().isEmpty()) {
+            // An unfinished restore keeps its progress for its next job, and also its staged rows unless chunks move
+            // meanwhile.
+            boolean mayResume = Restores.isUnfinished(fence.getRestore())
+                    && fence.getRestore().getRestoreId() == progress.getLoadId();
+            if (!mayResume || !state.copies.getAll().isEmpty()) {
                 dropAllSegments();
+            }
+            if (!mayResume && progress.getLoadId() != 0) {
+                loads.updateProgress(LoadProgress.newBuilder());
             }
             return;
         }

@@ -16,6 +16,7 @@ import io.shardfence.protocol.wire.LoadMode;
 import io.shardfence.protocol.wire.LoadStep;
 import io.shardfence.protocol.wire.PrepareMove;
 import io.shardfence.protocol.wire.RestoreStage;
+import io.shardfence.protocol.wire.RestoreState;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.RowVersioning;
@@ -132,6 +133,26 @@ class LoadActionsTest {
 
         assertThat(shard.countStoredRows()).isZero();
         assertThat(shard.state.getByteCount()).isZero();
+        assertThat(shard.state.getLoads().isComplete()).isFalse();
+    }
+
+    @Test
+    void progressOutlivesAnAbortButNotTheEndOfItsRestore() throws IOException {
+        directive
+                .getRestoreBuilder()
+                .setState(RestoreState.RESTORE_STATE_UNFINISHED)
+                .setRestoreId(1);
+        beginLoad(LoadMode.LOAD_MODE_RESTORE);
+        long segmentId = stageSegment(ROWS);
+        directive.clearLoad();
+        applyDirective();
+        beginLoad(LoadMode.LOAD_MODE_RESTORE);
+        assertThat(commitSegment(segmentId)).isOne();
+
+        directive.clearLoad().clearRestore();
+        applyDirective();
+        beginLoad(LoadMode.LOAD_MODE_RESTORE);
+
         assertThat(shard.state.getLoads().isComplete()).isFalse();
     }
 

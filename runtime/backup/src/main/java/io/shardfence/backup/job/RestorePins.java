@@ -13,6 +13,7 @@ import io.shardfence.protocol.wire.RestoreRecord;
 import io.shardfence.protocol.wire.StatusReply;
 import java.io.IOException;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The pins that one cluster has in one repository. See journal/bugs/nights-4.md. */
@@ -63,9 +64,10 @@ public final class RestorePins {
         try {
             RestoreRecord latest = admin.getStatus().getRestore();
             for (RestorePin pin : new Catalog(repository).listPins()) {
-                boolean isOfLatest =
-                        pin.equals(new RestorePin(pin.backupId(), historyId, clusterId, latest.getRestoreId()))
-                                && pin.backupId().equals(latest.getBackup());
+                // A restore that release 0.6.2 began has a pin without an id, and gets its id when it is resumed.
+                boolean isOfLatest = LongStream.of(latest.getRestoreId(), 0)
+                        .anyMatch(restoreId ->
+                                pin.equals(new RestorePin(latest.getBackup(), historyId, clusterId, restoreId)));
                 if (isOfLatest ? !Restores.isUnfinished(latest) : pin.equals(writtenPin)) {
                     pin.deleteFile(repository);
                 }

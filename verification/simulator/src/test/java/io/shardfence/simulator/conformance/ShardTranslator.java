@@ -35,7 +35,8 @@ final class ShardTranslator {
                 trace.getFirstBit(chunk, state.getSpace().chunkCount())));
         if (entry.hasDirective() && accepted) {
             translateDirective(state, entry.getDirective());
-        } else if (entry.hasCopy()) {
+        } else if (entry.hasCopy() && entry.getCopy().getCopyId() >= 0) {
+            // The segments of a load have negative ids. They are no moves, and load.pml describes them.
             translateCopyRequest(state, entry.getCopy(), accepted);
         }
     }
