@@ -39,6 +39,9 @@ So it halves the CPU time of a read, and **throughput did not rise**: the event 
 The loop's profile is flat. Of a skewed read: the RESP connection and its send 36%, the routing client's reply 12%, the shard's dispatch 10%, the cache 8%, misses 7%, and the shard's reply 8%.
 The reflective check for unknown fields took 5%, and is now a direct one. More needs several loops, or local reads that build no messages.
 
+Those runs still replaced cached rows on a write. With invalidation there are only two alternating runs on a busy machine, with 150,000 rows. A pipelined read took 10.7 and 15.4 µs of CPU time, against 29.3 and 37.1 without the cache.
+The writes after them took 23.2 and 39.3 µs, against 32.4 and 37.3.
+
 On real processes, 52,000 checked operations, 90% of them reads, ran through two reshards, a pause and a `kill -9` of all servers. No read was stale, and every row was right afterwards.
 
 ## Cost
