@@ -51,3 +51,21 @@ The model found the last row, in code that was written before it. The others wer
 - At first the leader also waited those 2 ms for a voter that it knew to be dead. That made each failover 4 ms longer, which `FullSizeScenariosTest` showed.
 - Volumes that are put back without markers and without `restore --volumes --unmarked` are a loss of acknowledged writes, and a witness may now report it. Such a shard waits for that command. `VolumeRestoreRun` acts as that operator.
 - An idle shard sends two requests a second, which cause no sync. There are no further heartbeats. Shards of the same three servers have the same witnesses, so their requests share batches.
+
+## Measurements
+
+One group on simulated time, with 0.1 to 0.5 ms for each message and 0.2 to 1 ms for each sync. 2,000 writes and 2,000 reads, one at a time, at the leader. Times are median / p99 in ms.
+Wall time and CPU on real processes have not been measured.
+
+| Group | Write | Read | Raft messages for each write |
+|---|---|---|---|
+| 3 replicas | 1.03 / 1.59 | 0.50 / 0.82 | 6.0 |
+| 3 replicas, 2 witnesses | 1.38 / 1.84 | 0.70 / 0.97 | 6.0 |
+| 5 replicas | 1.12 / 1.51 | 0.56 / 0.79 | 12.0 |
+| 3 replicas, one down | 1.21 / 1.81 | 0.60 / 0.94 | 3.0 |
+| 3 replicas, 2 witnesses, one replica down | 2.25 / 3.06 | 1.10 / 1.58 | 7.2 |
+| 5 replicas, one down | 1.21 / 1.63 | 0.60 / 0.87 | 9.0 |
+
+Five replicas answer sooner, but send twice the messages and store 67% more. The first run had a p99 of 21 ms beside a dead replica: when the leader's own sync completed the majority, nothing asked the witnesses before the next tick.
+
+On real processes, `guarantees/stalls_7.py` and `guarantees/disks_1.py` passed.

@@ -257,8 +257,12 @@ final class Leader {
     }
 
     void advanceCommitIndex() {
-        long index = Math.min(
-                Quorums.getQuorumValue(group.getVoters(), this::getCountedIndex), witnesses.getWitnessedIndex());
+        long majorityIndex = Quorums.getQuorumValue(group.getVoters(), this::getCountedIndex);
+        long index = Math.min(majorityIndex, witnesses.getWitnessedIndex());
+        if (index < majorityIndex) {
+            // The flush asks the witnesses. This leader's own sync would cause none.
+            group.requestFlush();
+        }
         if (index >= firstIndex) {
             group.commitThrough(index, false);
             if (awaitsBranchCommit()) {

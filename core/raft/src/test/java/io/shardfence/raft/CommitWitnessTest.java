@@ -127,6 +127,19 @@ class CommitWitnessTest {
     }
 
     @Test
+    void asksTheWitnessesAsSoonAsTheLeadersOwnSyncCompletesTheMajority() {
+        commitWithoutThirdVoter();
+        for (int count = 0; count < 20; count++) {
+            cluster.scheduler.runFor(7);
+            cluster.getNode(1).disk.stall(5);
+            DigestMachine.Proposal proposal = cluster.getMachine(1).proposeCommand(16);
+            cluster.scheduler.runFor(10);
+
+            assertThat(proposal.applied).isTrue();
+        }
+    }
+
+    @Test
     void replacesASilentWitnessBesideADeadVoterAndPrefersItWhenItReturns() {
         cluster.crashNode(3);
         cluster.crashNode(4);
