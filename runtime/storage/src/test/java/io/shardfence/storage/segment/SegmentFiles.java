@@ -68,7 +68,7 @@ public final class SegmentFiles {
 
     private static ByteBuffer putChecksum(ByteBuffer marker) {
         CRC32C checksum = new CRC32C();
-        checksum.update(marker.array(), 0, marker.position());
+        checksum.update(marker.slice(0, marker.position()));
         return marker.putInt((int) checksum.getValue());
     }
 }
