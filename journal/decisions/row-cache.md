@@ -15,6 +15,8 @@ For pipelined `GET`s of cached blocks, RocksDB's reader threads took 73% of a se
 | An ingestion | The logic thread does not know the file's range. While the ingestion is in the overlay, the keys that it may change bypass the cache. Then its range and its failure record are invalidated. |
 | Any of those during a read on another thread | The result is not added. A counter for each of 16,384 stripes, and one for ranges, show that. |
 
+A read appends its record again if it is in the oldest quarter of the ring, or the oldest of a full bucket. The second rule came from a test that failed for some hash seeds: a full bucket evicted a key that was read often.
+
 Each record has a CRC-32C, because followers apply conditional writes to these values, and a flipped bit would make the replicas differ.
 
 | Option | Why not |

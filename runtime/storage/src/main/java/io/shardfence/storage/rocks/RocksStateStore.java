@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -101,7 +102,8 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
         }
         flusher = new Flusher(database, threads, deletedRanges);
         writer = new StoreWriter(database, threads, flusher, deletedRanges, views, monitor, errors);
-        RowCache cache = new RowCache(sizes.getRowCacheBytes());
+        RowCache cache = new RowCache(
+                sizes.getRowCacheBytes(), ThreadLocalRandom.current().nextLong());
         overlay = new Overlay(cache);
         reader = new PointReader(database, threads, errors, deletedRanges, cache);
         snapshotContext = new RocksSnapshot.Context(database, threads, errors, views, writer, tableFiles);

@@ -4,7 +4,6 @@ import io.shardfence.protocol.env.KeyRange;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
 import java.util.Arrays;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.zip.CRC32C;
 import net.openhft.hashing.LongHashFunction;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Records are appended to a ring, whose positions only grow. So the oldest are evicted by being overwritten, and a record
  * is invalid if its position precedes the last change of a range that has its key. A record that is read shortly before its
- * eviction is appended again. The index is a table of buckets of one cache line each.
+ * eviction from the ring or the index is appended again. The index is a table of buckets of one cache line each.
  */
 final class RowCache {
     /** What {@link #getValue} returns for a key that is not cached. */
@@ -41,8 +40,7 @@ final class RowCache {
     private static final int HEADER_BYTES = 12;
     private static final int ABSENT_LENGTH = -1;
 
-    private final LongHashFunction hashFunction =
-            LongHashFunction.xx3(ThreadLocalRandom.current().nextLong());
+    private final LongHashFunction hashFunction;
     private final CRC32C checksum = new CRC32C();
     private final byte[] record = new byte[MAX_RECORD_BYTES];
     private final ByteBuffer recordView = ByteBuffer.wrap(record);
@@ -65,7 +63,8 @@ final class RowCache {
     private long rangeChangeCount;
 
     /** It takes at most {@code capacityBytes}, but at least two pages. */
-    RowCache(long capacityBytes) {
+    RowCache(long capacityBytes, long hashSeed) {
+        hashFunction = LongHashFunction.xx3(hashSeed);
         long pageCount = capacityBytes / (PAGE_BYTES + PAGE_BYTES / BYTES_PER_INDEX_ENTRY * Long.BYTES);
         pages = new ByteBuffer[Math.toIntExact(Math.max(2, pageCount))];
         ringBytes = (long) pages.length * PAGE_BYTES;
@@ -90,7 +89,7 @@ final class RowCache {
         byte[] value = valueLength == ABSENT_LENGTH
                 ? null
                 : Arrays.copyOfRange(record, valueOffset, valueOffset + valueLength);
-        if (endPosition - position > ringBytes / 4 * 3) {
+        if (endPosition - position > ringBytes / 4 * 3 || findOldestEntry(hash) == entryIndex) {
             index.put(entryIndex, appendRecord(key, hash, value));
         }
         return value;

@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RowCacheTest {
     private static final byte[] VALUE = new byte[200];
 
-    private final RowCache cache = new RowCache(1 << 20);
+    private RowCache cache = new RowCache(1 << 20, 1);
 
     @TempDir
     private Path directory;
@@ -67,8 +67,10 @@ class RowCacheTest {
         assertThat(hitCount).isGreaterThan(1_000);
     }
 
-    @Test
-    void keyThatIsReadOftenOutlivesAScanOfTenTimesTheCapacity() {
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+    void keyThatIsReadOftenOutlivesAScanOfTenTimesTheCapacity(long hashSeed) {
+        cache = new RowCache(1 << 20, hashSeed);
         addRow(0);
         addRow(1);
 
@@ -100,7 +102,7 @@ class RowCacheTest {
         Field pagesField = RowCache.class.getDeclaredField("pages");
         pagesField.setAccessible(true);
         for (int offset = 16; offset < 16 + 12 + Integer.BYTES + VALUE.length; offset++) {
-            RowCache damagedCache = new RowCache(0);
+            RowCache damagedCache = new RowCache(0, 1);
             damagedCache.addValue(createKey(0), VALUE, 0);
             ByteBuffer page = ((ByteBuffer[]) pagesField.get(damagedCache))[0];
 
