@@ -78,14 +78,12 @@ public final class ShardfenceClient implements AutoCloseable {
     private final ObservedEntries observedEntries = new ObservedEntries();
 
     private final long timeoutMs;
-    private final long restoreToken;
     /** Confined to the I/O thread. */
     private CompletableFuture<Void> pendingReload = CompletableFuture.completedFuture(null);
 
     private ShardfenceClient(ClusterFile file, long timeoutMs, long restoreToken) {
         this.file = file;
         this.timeoutMs = timeoutMs;
-        this.restoreToken = restoreToken;
         runtime = EventLoopRuntime.createClient(
                 file, cause -> tracker.failRequests(Status.UNAVAILABLE, "the client failed: " + cause));
         client = runtime.callOnEventLoop(

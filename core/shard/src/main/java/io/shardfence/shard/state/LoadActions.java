@@ -263,7 +263,6 @@ public final class LoadActions {
                         && !loads.getProgress().getMergeKey().isEmpty())) {
             return false;
         }
-        state.env.tracer().hitProbe(ShardProbe.SEGMENT_DROPPED);
         dropped.forEach(this::dropSegment);
         return true;
     }

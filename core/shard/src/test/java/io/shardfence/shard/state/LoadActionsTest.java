@@ -106,6 +106,23 @@ class LoadActionsTest {
     }
 
     @Test
+    void droppedSegmentLeavesNothingAndIsLoadedAgain() throws IOException {
+        beginLoad(LoadMode.LOAD_MODE_RESTORE);
+        long segmentId = stageSegment(ROWS);
+
+        assertThat(applyStep(LoadStep.newBuilder().setDroppedCopyId(segmentId))).isTrue();
+
+        assertThat(shard.countStoredRows()).isZero();
+        assertThat(applyStep(LoadStep.newBuilder().setCommittedCopyId(segmentId)))
+                .isFalse();
+        commitSegment(stageSegment(ROWS.subList(0, 1)));
+        assertThat(shard.countStoredRows()).isOne();
+        assertThat(shard.state.getByteCount())
+                .as("without the samples of the dropped rows")
+                .isLessThan(100);
+    }
+
+    @Test
     void endOfAnImportDeletesItsStagedRows() throws IOException {
         beginLoad(LoadMode.LOAD_MODE_KEEP_ROWS);
         long segmentId = stageSegment(ROWS);
