@@ -18,6 +18,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -78,7 +79,7 @@ final class LoadDriver implements Proposals.Listener {
         load = state.getFence().getLoad();
         for (long copyId : List.copyOf(senders.keySet())) {
             if (state.getCopies().findById(copyId) == null) {
-                senders.remove(copyId).close();
+                Objects.requireNonNull(senders.remove(copyId)).close();
             }
         }
         boolean isOldest = true;
