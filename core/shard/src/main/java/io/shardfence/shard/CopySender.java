@@ -503,7 +503,7 @@ final class CopySender {
                         cursor.getAwaitsConfirmation()
                                 ? 0
                                 : REQUEST_OVERHEAD_BYTES + Math.min(maxBytes, expectedBytes));
-        if (CopySource.isScanning(cursor)) {
+        if (CopySource.isScanning(cursor) || CopySource.needsDeleteRecords(cursor)) {
             buildScanBatch(false, maxBytes, release);
         } else {
             source.buildBatch(cursor, maxBytes, beginBuild(0, () -> true, release));
@@ -540,7 +540,8 @@ final class CopySender {
                 if (isFromCache) {
                     writeCredit.chargeRelistedKeys(batch, state.getRowFormat(), unlistedBytes);
                 }
-                boolean complete = cursor.getScanComplete() && cursor.getChangeCount() >= changeCount;
+                // Delete records need a confirmer, for which a frozen chunk must not wait.
+                boolean complete = cursor.getScanComplete() && !CopySource.needsDeleteRecords(cursor) && cursor.getChangeCount() >= changeCount;
                 sendRequest(
                         CopyRequest.newBuilder()
                                 .setBatch(allowBurstIfNeeded(batch))

@@ -262,9 +262,12 @@ final class ExportDelegator {
             if (running == null || index == 0 || batch == null || (confirmer != null && confirmer.batch == null)) {
                 return;
             }
-            if (confirmer != null && !checkConfirmation(running, batch, confirmer)) {
-                failBuild();
-                return;
+            if (confirmer != null) {
+                batch = confirmBatch(running, batch, confirmer);
+                if (batch == null) {
+                    failBuild();
+                    return;
+                }
             }
             if (exporter.node != ownNode) {
                 server.env().tracer().hitProbe(ShardProbe.FOLLOWER_EXPORTED);
@@ -279,8 +282,22 @@ final class ExportDelegator {
                             .build());
         }
 
-        private boolean checkConfirmation(Build running, CopyBatch batch, Reader second) {
+        /** Returns the batch to send, or null if it must be read again. */
+        private @Nullable CopyBatch confirmBatch(Build running, CopyBatch batch, Reader second) {
             CopyBatch digest = Objects.requireNonNull(second.batch);
+            boolean hasDeleteRecords = CopySource.needsDeleteRecords(batch.getFrom());
+            if (hasDeleteRecords
+                    && (batch.getScanDigest() != digest.getScanDigest()
+                            || !batch.getTo().getDeleteCursor().equals(digest.getTo().getDeleteCursor()))) {
+                LOG.error(
+                        "shard={} copy={} does not send its delete records, because node={} and node={} differ in them; the next backup of shard={} will be a full one",
+                        shard,
+                        running.copy().getId(),
+                        exporter.node,
+                        second.node,
+                        running.copy().getDirective().getRecipient());
+                return CopySource.discardDeleteRecords(batch, digest);
+            }
             if (batch.getScanDigest() != digest.getScanDigest()
                     || !batch.getTo().getScanCursor().equals(digest.getTo().getScanCursor())) {
                 Dispute range = running.source().getScannedRange(batch, digest);
@@ -293,16 +310,19 @@ final class ExportDelegator {
                         second.node);
                 onMismatch.accept(range);
                 needsBackoff = true;
-                return false;
+                return null;
             }
             int bestNode = confirmers.selectNode(exporter.node, replica.describeMembers());
             if (confirmers.haveSameOrigin(exporter.node, second.node)
                     && bestNode != 0
                     && !confirmers.haveSameOrigin(exporter.node, bestNode)) {
-                return false;
+                return null;
             }
             server.env().tracer().hitProbe(ShardProbe.SCAN_CONFIRMED);
-            return true;
+            // At the end of the scan, the delete records are read if either replica has one.
+            return batch.getTo().getDeleteCursor().isEmpty()
+                    ? batch.toBuilder().setTo(batch.getTo().toBuilder().setDeleteCursor(digest.getTo().getDeleteCursor())).build()
+                    : batch;
         }
 
         private void failOnFollower(Reader reader, long avoidanceMs) {

@@ -1,10 +1,13 @@
 package io.shardfence.simulator;
 
+import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.checker.OperationType;
+import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeNetwork;
 import io.shardfence.protocol.env.KeyRange;
+import io.shardfence.protocol.wire.JobState;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.routing.ClusterClient;
@@ -107,6 +110,26 @@ abstract class WrongRowScenario extends ReplicaScenario {
         return cluster.getTopology().getShards(0).getReplicasList().stream()
                 .map(cluster::getNode)
                 .toList();
+    }
+
+    void beginMove() {
+        simulation.requireOutcome(Commands.createReshard("job", "0%..100%", 1), OUTCOME_STATUS_OK);
+        simulation.requireOutcome(Commands.createStartByHold("start", "default"), OUTCOME_STATUS_OK);
+    }
+
+    void waitForCommit() {
+        simulation.waitWhile(() -> Optional.of(simulation.readJob("job"))
+                .filter(job -> job.getState() != JobState.JOB_STATE_COMMITTED)
+                .map(String::valueOf));
+        simulation.requireOutcome(Commands.createStop("stop"), OUTCOME_STATUS_OK);
+    }
+
+    void waitUntilRecipientsCommitted() {
+        simulation.startCluster();
+        simulation.waitUntil(
+                "every recipient applied the commit",
+                () -> getServers().stream()
+                        .allMatch(node -> node.findShardState(1).getCommitCount() > 0));
     }
 
     void waitUntilUndecided() {

@@ -12,7 +12,6 @@ import io.shardfence.fakes.FakeDisk;
 import io.shardfence.fakes.FakeNetwork;
 import io.shardfence.protocol.RowChecksums;
 import io.shardfence.protocol.wire.Envelope;
-import io.shardfence.protocol.wire.JobState;
 import io.shardfence.protocol.wire.Result;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.RowCursor;
@@ -262,24 +261,8 @@ class WrongRowTest extends WrongRowScenario {
         waitForCommit();
     }
 
-    private void beginMove() {
-        simulation.requireOutcome(Commands.createReshard("job", "0%..100%", 1), OUTCOME_STATUS_OK);
-        simulation.requireOutcome(Commands.createStartByHold("start", "default"), OUTCOME_STATUS_OK);
-    }
-
-    private void waitForCommit() {
-        simulation.waitWhile(() -> Optional.of(simulation.readJob("job"))
-                .filter(job -> job.getState() != JobState.JOB_STATE_COMMITTED)
-                .map(String::valueOf));
-        simulation.requireOutcome(Commands.createStop("stop"), OUTCOME_STATUS_OK);
-    }
-
     private void assertRecipientsHold(List<String> expected) {
-        simulation.startCluster();
-        simulation.waitUntil(
-                "every recipient applied the commit",
-                () -> getServers().stream()
-                        .allMatch(node -> node.findShardState(1).getCommitCount() > 0));
+        waitUntilRecipientsCommitted();
         assertThat(getServers())
                 .allSatisfy(node -> assertThat(readRows(node, 1)).isEqualTo(expected));
         simulation.checkHistory();

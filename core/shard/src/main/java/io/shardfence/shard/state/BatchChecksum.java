@@ -22,7 +22,7 @@ final class BatchChecksum {
         for (ByteString record : batch.getDeleteRecordsList()) {
             checksum += hashBytes(record);
         }
-        return checksum + batch.getRowVersion();
+        return checksum + batch.getRowVersion() + ((long) batch.getMinDeleteVersion() << Integer.SIZE);
     }
 
     private static long hashBytes(ByteString bytes) {

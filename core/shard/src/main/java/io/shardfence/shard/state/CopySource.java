@@ -135,8 +135,8 @@ public final class CopySource {
                     CopyBatch.newBuilder().setTo(completeScan(from.toBuilder().clearAwaitsConfirmation())));
         } else if (!from.getScanComplete()) {
             scanRows(from, maxBytes, needsTable(from), true, onBuilt);
-        } else if (!from.getDeleteCursor().isEmpty()) {
-            scanDeleteRecords(from, maxBytes, onBuilt);
+        } else if (needsDeleteRecords(from)) {
+            scanDeleteRecords(from, maxBytes, true, onBuilt);
         } else if (hasCachedChanges(from)) {
             readRecentChanges(from, Objects.requireNonNull(copy.recentChanges), maxBytes, onBuilt);
         } else if (!from.hasScanCursor() && state.changeRing.mayHaveChange(copy, from.getChangeCount())) {
@@ -146,14 +146,33 @@ public final class CopySource {
         }
     }
 
-    /** As {@link #buildBatch} for a batch of the scan. Unless it {@code keepsRows}, the result has only its cursors and its digest. */
+    /** As {@link #buildBatch} for a batch of the scan or of delete records. Unless it {@code keepsRows}, the result has only its cursors and its digest. */
     public void readStep(ExportStep step, boolean keepsRows, Consumer<@Nullable CopyBatch> onBatch) {
-        scanRows(
-                step.getFrom(),
-                step.getMaxBytes(),
-                step.getUsesTable(),
-                keepsRows,
-                createCompletion(step.getFrom(), onBatch));
+        Consumer<CopyBatch.@Nullable Builder> onBuilt = createCompletion(step.getFrom(), onBatch);
+        if (needsDeleteRecords(step.getFrom())) {
+            scanDeleteRecords(step.getFrom(), step.getMaxBytes(), keepsRows, onBuilt);
+        } else {
+            scanRows(step.getFrom(), step.getMaxBytes(), step.getUsesTable(), keepsRows, onBuilt);
+        }
+    }
+
+    /** Returns whether the batch from {@code cursor} has the records of earlier deletes. */
+    public static boolean needsDeleteRecords(CopyCursor cursor) {
+        return cursor.getScanComplete() && !cursor.getDeleteCursor().isEmpty();
+    }
+
+    /**
+     * Returns the batch that replaces two replicas' batches of delete records if they differ. Nothing shows which is right, so it
+     * marks all records as incomplete, and the recipient's next backup is a full one.
+     */
+    public static CopyBatch discardDeleteRecords(CopyBatch batch, CopyBatch otherBatch) {
+        CopyBatch.Builder replacement = batch.toBuilder()
+                .clearDeleteRecords()
+                .setTo(batch.getTo().toBuilder().clearDeleteCursor())
+                .setMinDeleteVersion(Math.max(batch.getRowVersion(), otherBatch.getRowVersion()) + 1);
+        return replacement
+                .setChecksum(BatchChecksum.computeChecksum(replacement))
+                .build();
     }
 
     /** Returns whether the batch from {@code cursor} has rows of the scan. */
@@ -314,31 +333,43 @@ public final class CopySource {
         state.reportDamagedRow("a copy");
     }
 
+    /** Keeps a {@code delete_cursor} that the last table file's batch has set, because its confirmer may have the only records. */
     private CopyCursor.Builder completeScan(CopyCursor.Builder cursor) {
-        return cursor.setScanComplete(true).setDeleteCursor(state.deleteRecords.getFirstCursor());
+        cursor.setScanComplete(true);
+        return cursor.getDeleteCursor().isEmpty()
+                ? cursor.setDeleteCursor(state.deleteRecords.getFirstCursor())
+                : cursor;
     }
 
     /** Sends the records of earlier deletes. One that follows the scan's first batch also travels as a change. */
-    private void scanDeleteRecords(CopyCursor from, int maxBytes, Consumer<CopyBatch.@Nullable Builder> onBuilt) {
+    private void scanDeleteRecords(
+            CopyCursor from, int maxBytes, boolean keepsRecords, Consumer<CopyBatch.@Nullable Builder> onBuilt) {
         List<KeyRange> ranges = DeleteRecords.listRanges(
                 state.deleteRecords.listVersions(),
                 copy.ranges,
                 state.getSpace(),
                 from.getDeleteCursor().toByteArray());
+        int maxVersion = state.deleteRecords.getMaxVersion();
         StoreSnapshot snapshot = state.store.openSnapshot(DeleteRecords.getTableRange());
         buildCleanup = snapshot::close;
         snapshot.readPage(ranges, MAX_CHANGES_PER_BATCH, maxBytes, page -> {
             byte[] nextKey = page.nextKey();
             CopyBatch.Builder batch = CopyBatch.newBuilder()
                     .setTo(from.toBuilder()
-                            .setDeleteCursor(nextKey == null ? ByteString.EMPTY : ByteString.copyFrom(nextKey)));
-            page.keys().forEach(key -> batch.addDeleteRecords(ByteString.copyFrom(key)));
+                            .setDeleteCursor(nextKey == null ? ByteString.EMPTY : ByteString.copyFrom(nextKey)))
+                    .setRowVersion(maxVersion)
+                    .setScanDigest(RowDigester.hashKeys(page));
+            if (keepsRecords) {
+                page.keys().forEach(key -> batch.addDeleteRecords(ByteString.copyFrom(key)));
+            }
             onBuilt.accept(batch);
         });
     }
 
     private CopyCursor.Builder endScan(CopyCursor.Builder cursor) {
-        return cursor.getUsesTables() ? cursor.setAwaitsConfirmation(true) : completeScan(cursor);
+        return cursor.getUsesTables()
+                ? cursor.setAwaitsConfirmation(true).setDeleteCursor(state.deleteRecords.getFirstCursor())
+                : completeScan(cursor);
     }
 
     /** Returns the first owned extents from {@code firstChunk}: all of them, or at least {@code minCount}. */

@@ -44,6 +44,11 @@ final class DeleteRecords {
         return List.copyOf(versions.keySet());
     }
 
+    /** Returns a row version that no record exceeds. */
+    int getMaxVersion() {
+        return Math.max(state.getRowFormat().getVersion(), versions.isEmpty() ? 0 : versions.lastKey());
+    }
+
     /** Returns the {@code delete_cursor} with which a copy's scan ends. */
     ByteString getFirstCursor() {
         return versions.isEmpty()

@@ -33,7 +33,7 @@ public final class PinnedRows implements AutoCloseable {
         chunks = state.ownership.getOwnedRanges();
         rows = state.openSnapshot(state.ownership.getOwnedExtents(0, Integer.MAX_VALUE));
         deleteRecords = state.store.openSnapshot(DeleteRecords.getTableRange());
-        maxDeleteVersion = state.deleteRecords.listVersions().stream().reduce(format.getVersion(), Math::max);
+        maxDeleteVersion = state.deleteRecords.getMaxVersion();
         minDeleteVersion = state.deleteRecords.getMinVersion();
     }
 

@@ -170,6 +170,7 @@ public final class RecipientActions {
             state.deleteRecords.recordDelete(batch.getRowVersion(), RowAddress.locate(key, state.getSpace()));
             copy.deleteVersions.add(batch.getRowVersion());
         }
+        state.deleteRecords.dropVersionsBelow(batch.getMinDeleteVersion());
         for (ByteString record : batch.getDeleteRecordsList()) {
             byte[] storeKey = record.toByteArray();
             state.deleteRecords.importRecord(storeKey);

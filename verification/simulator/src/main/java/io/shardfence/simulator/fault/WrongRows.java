@@ -9,10 +9,12 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 
 /** Changes the stored rows of one replica, as faulty memory would before their block's checksum is computed. */
 public final class WrongRows {
     private static final byte ROW_TABLE = 'r';
+    private static final byte DELETE_RECORD_TABLE = 'd';
     private static final int PREFIX_BYTES = RaftHost.getGroupPrefix(0).length;
 
     /** The table and the storage id precede the position. */
@@ -27,9 +29,17 @@ public final class WrongRows {
 
     /** Returns the keys of the owned and staged rows of {@code shard} in the node's store. */
     public static List<byte[]> listRowKeys(SimulatedNode node, int shard) {
+        return listKeys(node, shard, WrongRows::isRowKey);
+    }
+
+    public static List<byte[]> listDeleteRecordKeys(SimulatedNode node, int shard) {
+        return listKeys(node, shard, key -> key.length >= KEY_OFFSET && key[PREFIX_BYTES] == DELETE_RECORD_TABLE);
+    }
+
+    private static List<byte[]> listKeys(SimulatedNode node, int shard, Predicate<byte[]> filter) {
         KeyRange range = RaftHost.getGroupRange(shard);
         List<byte[]> keys = new ArrayList<>();
-        node.getStateStore().scan(range.start(), range.end(), (key, value) -> !isRowKey(key) || keys.add(key));
+        node.getStateStore().scan(range.start(), range.end(), (key, value) -> !filter.test(key) || keys.add(key));
         return keys;
     }
 
