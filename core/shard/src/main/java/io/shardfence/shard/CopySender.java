@@ -541,7 +541,9 @@ final class CopySender {
                     writeCredit.chargeRelistedKeys(batch, state.getRowFormat(), unlistedBytes);
                 }
                 // Delete records need a confirmer, for which a frozen chunk must not wait.
-                boolean complete = cursor.getScanComplete() && !CopySource.needsDeleteRecords(cursor) && cursor.getChangeCount() >= changeCount;
+                boolean complete = cursor.getScanComplete()
+                        && !CopySource.needsDeleteRecords(cursor)
+                        && cursor.getChangeCount() >= changeCount;
                 sendRequest(
                         CopyRequest.newBuilder()
                                 .setBatch(allowBurstIfNeeded(batch))
@@ -572,13 +574,15 @@ final class CopySender {
         if (copy.isFrozen()) {
             return maxBytes;
         }
+        long rateShareBytes =
+                server.pacer().getRateLimit() / server.tableFiles().getMaxExportCount();
+        maxBytes = (int) Math.min(maxBytes, Math.max(MIN_BATCH_BYTES, rateShareBytes));
+        // The limits above count bytes on the disk and the link, and those below count rows.
+        maxBytes = needsTable ? delegator.getMaxRowBytes(maxBytes) : maxBytes;
         long bytesPerSecond = copy.getDirective().getBytesPerSecond();
         if (bytesPerSecond > 0) {
             maxBytes = (int) Math.min(maxBytes, Math.max(MIN_BATCH_BYTES, bytesPerSecond / 2));
         }
-        long rateShareBytes =
-                server.pacer().getRateLimit() / server.tableFiles().getMaxExportCount();
-        maxBytes = (int) Math.min(maxBytes, Math.max(MIN_BATCH_BYTES, rateShareBytes));
         return Math.min(
                 maxBytes,
                 needsTable

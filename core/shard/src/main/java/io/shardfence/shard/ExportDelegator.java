@@ -47,6 +47,7 @@ final class ExportDelegator {
     private final ExporterSelector exporters;
     private final ConfirmerSelector confirmers;
     private final Long2ObjectLinkedOpenHashMap<Export> loggedExports = new Long2ObjectLinkedOpenHashMap<>();
+    private final TableRowLimit rowLimit = new TableRowLimit();
     private long pollTimeMs = Long.MIN_VALUE;
 
     ExportDelegator(
@@ -79,6 +80,11 @@ final class ExportDelegator {
                 usesTable,
                 exporterNode,
                 server.rules().confirmsScans() ? confirmers.selectNode(exporterNode, members) : 0);
+    }
+
+    /** Returns the bytes of rows that make a table file of about {@code fileBytes}. */
+    int getMaxRowBytes(int fileBytes) {
+        return rowLimit.getMaxRowBytes(fileBytes);
     }
 
     /** Records that a recipient refused a file of {@code node}, which it may have failed to fetch. */
@@ -155,7 +161,19 @@ final class ExportDelegator {
 
         /** As {@link CopySource#buildBatch}. The batch is also null if it was not confirmed. */
         void buildBatch(
-                Copy copy, CopySource source, CopyCursor from, int maxBytes, Consumer<@Nullable CopyBatch> onBatch) {
+                Copy copy, CopySource source, CopyCursor from, int maxBytes, Consumer<@Nullable CopyBatch> onResult) {
+            Consumer<@Nullable CopyBatch> onBatch = batch -> {
+                if (batch == null) {
+                    rowLimit.recordFailure();
+                } else if (batch.hasTable()) {
+                    rowLimit.recordTable(
+                            maxBytes,
+                            batch.getTableRowByteCount(),
+                            batch.getTable().getByteCount(),
+                            server.getNowMs() - startTimeMs);
+                }
+                onResult.accept(batch);
+            };
             if (confirmer == null && exporter.node == ownNode) {
                 source.buildBatch(from, maxBytes, batch -> {
                     needsBackoff = batch == null;
@@ -288,7 +306,9 @@ final class ExportDelegator {
             boolean hasDeleteRecords = CopySource.needsDeleteRecords(batch.getFrom());
             if (hasDeleteRecords
                     && (batch.getScanDigest() != digest.getScanDigest()
-                            || !batch.getTo().getDeleteCursor().equals(digest.getTo().getDeleteCursor()))) {
+                            || !batch.getTo()
+                                    .getDeleteCursor()
+                                    .equals(digest.getTo().getDeleteCursor()))) {
                 LOG.error(
                         "shard={} copy={} does not send its delete records, because node={} and node={} differ in them; the next backup of shard={} will be a full one",
                         shard,
@@ -321,7 +341,10 @@ final class ExportDelegator {
             server.env().tracer().hitProbe(ShardProbe.SCAN_CONFIRMED);
             // At the end of the scan, the delete records are read if either replica has one.
             return batch.getTo().getDeleteCursor().isEmpty()
-                    ? batch.toBuilder().setTo(batch.getTo().toBuilder().setDeleteCursor(digest.getTo().getDeleteCursor())).build()
+                    ? batch.toBuilder()
+                            .setTo(batch.getTo().toBuilder()
+                                    .setDeleteCursor(digest.getTo().getDeleteCursor()))
+                            .build()
                     : batch;
         }
 

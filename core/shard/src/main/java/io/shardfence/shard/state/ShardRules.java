@@ -76,7 +76,7 @@ public class ShardRules {
         return Limits.MIN_TABLE_COPY_BYTES;
     }
 
-    /** Returns the size of the rows at which a copy's table file ends. */
+    /** Returns the intended size of a copy's table file, after compression. */
     public int getMaxTableBytes() {
         return 16 << 20;
     }

@@ -13,8 +13,14 @@ import org.rocksdb.RocksDBException;
  * which RocksDB merges only if their rows are written. See journal/decisions/shared-table-prefix.md.
  */
 final class SmallFileMerger {
-    /** Over the count of full files with the same bytes. Up to this, no ingested file is rewritten. */
-    private static final double MAX_FILE_COUNT_RATIO = 1.5;
+    /**
+     * Over the count of full files with the same bytes. Up to this, no ingested file is rewritten. A chunk of the usual size is one
+     * file, and compressed JSON makes that about half of a full one.
+     */
+    private static final double MAX_FILE_COUNT_RATIO = 3;
+
+    /** The ratio that merges restore, once they have begun. */
+    private static final double MERGED_FILE_COUNT_RATIO = 1.5;
 
     /** A minute, so that a short stop does not rewrite a copy that may still be aborted. */
     private static final int MIN_IDLE_ROUND_COUNT = 120;
@@ -53,9 +59,11 @@ final class SmallFileMerger {
 
     /** Returns the groups of ascending {@code tables} that restore the ratio, with the fewest bytes per file first. */
     static List<List<LiveTable>> planMerges(List<LiveTable> tables, long fileBytes) {
+        if (countExcessFiles(tables, fileBytes, MAX_FILE_COUNT_RATIO) <= 0) {
+            return List.of();
+        }
         List<List<LiveTable>> groups = groupTables(tables, fileBytes);
-        long excessCount =
-                tables.size() - (long) (MAX_FILE_COUNT_RATIO * sumBytes(tables) / fileBytes) - countPrefixes(tables);
+        long excessCount = countExcessFiles(tables, fileBytes, MERGED_FILE_COUNT_RATIO);
         groups.removeIf(group -> group.size() < 2);
         groups.sort(Comparator.comparingLong(group -> sumBytes(group) / (group.size() - 1)));
         int mergeCount = 0;
@@ -65,6 +73,10 @@ final class SmallFileMerger {
         return groups.subList(0, mergeCount);
     }
 
+    private static long countExcessFiles(List<LiveTable> tables, long fileBytes, double ratio) {
+        return tables.size() - (long) (ratio * sumBytes(tables) / fileBytes) - countPrefixes(tables);
+    }
+
     /** Two adjacent files that stay apart are large enough, on average, for the ratio. */
     private static List<List<LiveTable>> groupTables(List<LiveTable> tables, long fileBytes) {
         List<List<LiveTable>> groups = new ArrayList<>();
@@ -72,7 +84,7 @@ final class SmallFileMerger {
         for (int index = 0; index < tables.size(); index++) {
             LiveTable table = tables.get(index);
             groupBytes += table.byteCount();
-            if (startsPrefix(tables, index) || groupBytes > 2 * fileBytes / MAX_FILE_COUNT_RATIO) {
+            if (startsPrefix(tables, index) || groupBytes > 2 * fileBytes / MERGED_FILE_COUNT_RATIO) {
                 groups.add(new ArrayList<>());
                 groupBytes = table.byteCount();
             }

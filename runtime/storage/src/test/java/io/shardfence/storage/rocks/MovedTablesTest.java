@@ -43,6 +43,17 @@ class MovedTablesTest {
     }
 
     @Test
+    void filesOfHalfTheFullSizeAreNotMergedButSmallerOnesAre() {
+        List<LiveTable> tables = Collections.nCopies(
+                100,
+                new LiveTable(
+                        Path.of("1.sst"), StateDatabase.LAST_LEVEL, StoreDriver.createRange(COPY, 0, 1), 1_000, 0, 0));
+
+        assertThat(SmallFileMerger.planMerges(tables, 2_000)).isEmpty();
+        assertThat(SmallFileMerger.planMerges(tables, 4_000)).isNotEmpty();
+    }
+
+    @Test
     void smallCopiesKeepFewFilesOpenBeforeTheyAreMerged() throws IOException {
         int copyCount = 160;
         try (StoreDriver driver = new StoreDriver(
