@@ -28,18 +28,16 @@ final class ReshardDriver extends JobDriver {
     /** Bounds the work and the size of the log entry of one turn. */
     private static final int MAX_COPIES_PER_TURN = 4096;
 
-    /** A catch-up of fewer bytes is a round trip or two, and needs no slot. */
-    private static final long MIN_SLOT_BYTES = 1 << 20;
     /** Donors report every 100 ms while they have a move. An older CAUGHT_UP may have been revoked. */
     private static final long MAX_REPORT_AGE_MS = 500;
 
     private final Cutover cutover;
     private final DirectiveSender directives;
     private final Set<TrackedCopy> unscanned = new LinkedHashSet<>();
-    /** The deferred copies on whose move the donor has reported, by whether their catch-up needs a slot. */
-    private final Set<TrackedCopy> smallCatchUps = new LinkedHashSet<>();
+    /** The deferred copies on whose move the donor has reported, by whether they have changes to send, which needs a slot. */
+    private final Set<TrackedCopy> emptyCatchUps = new LinkedHashSet<>();
 
-    private final Set<TrackedCopy> largeCatchUps = new LinkedHashSet<>();
+    private final Set<TrackedCopy> pendingCatchUps = new LinkedHashSet<>();
     private final IntRBTreeSet donors = new IntRBTreeSet();
     private final Set<TrackedCopy> awaitingSlot = new LinkedHashSet<>();
     private final Set<TrackedCopy> resumable = new LinkedHashSet<>();
@@ -101,9 +99,9 @@ final class ReshardDriver extends JobDriver {
     @Override
     public void onDonorReport(TrackedCopy tracked) {
         if (tracked.catchUpDeferred && tracked.stage.isBefore(MoveStage.FREEZING)) {
-            boolean isLarge = tracked.getRemainingByteCount() >= MIN_SLOT_BYTES;
-            (isLarge ? smallCatchUps : largeCatchUps).remove(tracked);
-            (isLarge ? largeCatchUps : smallCatchUps).add(tracked);
+            boolean hasBacklog = tracked.getRemainingByteCount() > 0;
+            (hasBacklog ? emptyCatchUps : pendingCatchUps).remove(tracked);
+            (hasBacklog ? pendingCatchUps : emptyCatchUps).add(tracked);
         }
     }
 
@@ -112,8 +110,8 @@ final class ReshardDriver extends JobDriver {
         openMoves(resumable, () -> true);
         openMoves(awaitingSlot, () -> canOpenMove(job));
         if (unscanned.isEmpty()) {
-            admitCatchUps(smallCatchUps, false, job);
-            admitCatchUps(largeCatchUps, true, job);
+            admitCatchUps(emptyCatchUps, false, job);
+            admitCatchUps(pendingCatchUps, true, job);
         }
         int frozenCount = getCount(MoveStage.FREEZING) + getCount(MoveStage.RECEIPTED);
         if (getCount(MoveStage.NO_MOVE) + getCount(MoveStage.DECIDING) > 0) {
@@ -174,8 +172,8 @@ final class ReshardDriver extends JobDriver {
     }
 
     private void endCatchUp(TrackedCopy tracked) {
-        smallCatchUps.remove(tracked);
-        largeCatchUps.remove(tracked);
+        emptyCatchUps.remove(tracked);
+        pendingCatchUps.remove(tracked);
         opener.setCatchingUp(tracked, false);
     }
 

@@ -31,13 +31,15 @@ class ReshardCatchUpTest {
     private final Set<Integer> caughtUpDonors = new TreeSet<>();
     private final Map<Integer, CopyWaitReason> waitReasons = new TreeMap<>();
 
+    private long remainingByteCount = 8 << 20;
+
     ReshardCatchUpTest() {
         cluster.shards.donorLineEditor = (copy, line) -> {
             boolean isCaughtUp = caughtUpDonors.contains(copy.getDonor()) && !copy.getCatchUpDeferred();
             if (line.getState() == CopyState.COPY_STATE_CAUGHT_UP && !isCaughtUp) {
                 line.setState(CopyState.COPY_STATE_COPYING)
                         .setScanned(scannedDonors.contains(copy.getDonor()))
-                        .setRemainingByteCount(8 << 20)
+                        .setRemainingByteCount(remainingByteCount)
                         .setAwaitingCredit(true)
                         .setWaitReason(waitReasons.getOrDefault(copy.getDonor(), CopyWaitReason.COPY_WAIT_REASON_NONE));
             }
@@ -56,6 +58,15 @@ class ReshardCatchUpTest {
         IntStream.range(0, DONOR_COUNT).forEach(caughtUpDonors::add);
 
         cluster.waitUntilCommitted("job");
+    }
+
+    @Test
+    void smallCatchUpsObeyTheLimitOfConcurrentMoves() {
+        remainingByteCount = 100;
+
+        scanAllCopies();
+
+        assertThat(listCopies()).filteredOn(copy -> !copy.getCatchUpDeferred()).hasSize(2);
     }
 
     @Test
