@@ -21,6 +21,12 @@ final class BalanceRound {
     /** Fewer bytes between two shards are no backlog, so small chunks keep moving in runs. */
     private static final long BACKLOG_UNIT_BYTES = 4 << 20;
 
+    /**
+     * A donor gives away chunks of this size in ascending order, whatever their recipients. Each gap between them would make all its
+     * replicas rewrite two table files. See journal/decisions/move-cost.md.
+     */
+    private static final long LARGE_CHUNK_BYTES = 4 << 20;
+
     private final LeaderContext context;
     private final ShardLoads loads;
     private final ChunkPicker picker;
@@ -82,7 +88,7 @@ final class BalanceRound {
 
     /**
      * Returns a chunk for {@code recipient}, or -1. It prefers to extend the run that ends at {@code lastChunk}, and then the
-     * run of the best donor, which ends at {@code getLastChunk} of that donor.
+     * run of the best donor, which ends at {@code getLastChunk} of that donor. Large chunks have one run for each donor instead.
      */
     int findChunk(int recipient, int lastChunk, IntUnaryOperator getLastChunk) {
         if (loads.getMaxLoad(recipient) >= getMeanLoad() || !canReceive.test(recipient)) {
@@ -108,6 +114,7 @@ final class BalanceRound {
     private boolean canExtendRun(int chunk, int recipient) {
         int owner = context.state().map.getOwner(chunk);
         return canDonate.test(owner)
+                && !isLarge(owner, chunk)
                 && getBacklog(owner, recipient) == 0
                 && context.reports().getSizeBound(owner, chunk) <= getMaxByteCount(owner, recipient);
     }
@@ -145,7 +152,18 @@ final class BalanceRound {
         boolean extendsRun = adjacent >= 0
                 && context.state().map.getOwner(adjacent) == donor
                 && context.reports().getSizeBound(donor, adjacent) <= maxByteCount;
+        if (extendsRun && !isLarge(donor, adjacent)) {
+            return adjacent;
+        }
+        int first = picker.findFirstChunk(donor, maxByteCount);
+        if (first < 0 || isLarge(donor, first)) {
+            return first;
+        }
         return extendsRun ? adjacent : picker.pickRandomChunk(donor, maxByteCount);
+    }
+
+    private boolean isLarge(int donor, int chunk) {
+        return context.reports().getSizeBound(donor, chunk) >= LARGE_CHUNK_BYTES;
     }
 
     private long getBacklog(int donor, int recipient) {

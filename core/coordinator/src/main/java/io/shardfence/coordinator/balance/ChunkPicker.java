@@ -24,6 +24,13 @@ record ChunkPicker(LeaderContext context, MoveOpener opener, PlacementRules.@Nul
         return -1;
     }
 
+    /** Returns the lowest chunk of {@code donor} whose size bound is at most {@code maxByteCount}, or -1. */
+    int findFirstChunk(int donor, long maxByteCount) {
+        return context.reports().getDefaultSizeBound(donor) > maxByteCount
+                ? -1
+                : findMovableChunk(donor, rule == null ? 0 : rule.start(), getEndChunk(), maxByteCount);
+    }
+
     /** Returns a random chunk of {@code donor} whose size bound is at most {@code maxByteCount}, or -1. */
     int pickRandomChunk(int donor, long maxByteCount) {
         ChunkMap map = context.state().map;
@@ -32,12 +39,16 @@ record ChunkPicker(LeaderContext context, MoveOpener opener, PlacementRules.@Nul
         }
         RandomGenerator random = context.env().random();
         int start = rule == null ? 0 : rule.start();
-        int end = rule == null ? map.getSpace().chunkCount() : rule.end();
+        int end = getEndChunk();
         int pivot = rule == null
                 ? map.selectChunk(donor, random.nextInt(map.getChunkCount(donor)))
                 : random.nextInt(start, end);
         int chunk = findMovableChunk(donor, pivot, end, maxByteCount);
         return chunk >= 0 ? chunk : findMovableChunk(donor, start, pivot, maxByteCount);
+    }
+
+    private int getEndChunk() {
+        return rule == null ? context.state().map.getSpace().chunkCount() : rule.end();
     }
 
     /** Each step skips a rule, a job, a moving chunk or one of the largest chunks, so the steps are few. */

@@ -10,6 +10,7 @@ import io.shardfence.protocol.wire.ClusterSpec;
 import io.shardfence.protocol.wire.CopyRecord;
 import io.shardfence.protocol.wire.CopyWaitReason;
 import io.shardfence.protocol.wire.Settings;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -20,7 +21,7 @@ class MoveSchedulingTest {
     private static final long CHUNK_BYTES = 64 << 20;
 
     @Test
-    void everyDonorAndRecipientHasWorkAndEachPairMovesOneRun() {
+    void everyDonorAndRecipientHasWorkAndEachDonorGivesOneRun() {
         CoordinatorCluster cluster = createStalledCluster(
                 Specs.createSpec(24, 900, 600, 600, 600, 0, 200, 200, 200).setMaxConcurrentMoves(32), 3300);
         cluster.releaseInitialHold();
@@ -29,11 +30,13 @@ class MoveSchedulingTest {
         List<CopyRecord> copies = cluster.getView().getCopies();
         assertThat(copies).hasSize(32).extracting(CopyRecord::getDonor).containsOnly(0, 1, 2, 3);
         assertThat(copies).extracting(CopyRecord::getRecipient).containsOnly(4, 5, 6, 7);
-        assertThat(countRuns(copies))
-                .isEqualTo(copies.stream()
-                        .map(copy -> List.of(copy.getDonor(), copy.getRecipient()))
-                        .distinct()
-                        .count());
+        for (int donor : List.of(0, 1, 2, 3)) {
+            IntSummaryStatistics chunks = copies.stream()
+                    .filter(copy -> copy.getDonor() == donor)
+                    .mapToInt(copy -> copy.getBounds(0))
+                    .summaryStatistics();
+            assertThat(chunks.getMax() - chunks.getMin() + 1).isEqualTo(chunks.getCount());
+        }
     }
 
     @Test
