@@ -2,14 +2,16 @@ package io.shardfence.shard.state;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.wire.ChunkSample;
 import io.shardfence.protocol.wire.ChunkSizes;
 import io.shardfence.protocol.wire.CopyBatch;
 import io.shardfence.protocol.wire.MeasuredChunk;
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import net.openhft.hashing.LongHashFunction;
@@ -29,15 +31,18 @@ public final class ChunkSamples {
 
     private static final int MAX_ENTRIES_PER_CHUNK = 512;
     private static final int MIN_ENTRIES_PER_CHUNK = 4;
+    /** More samples are deleted from the store as one range, which its readers must then skip. */
+    private static final int MAX_SINGLE_DELETION_COUNT = 1 << 10;
+
     /** Independent of the hash that gives a key its position. */
     private static final LongHashFunction HASH = LongHashFunction.xx(1);
 
     private final KeyValueStore store;
-    private final Int2ObjectLinkedOpenHashMap<ByteSample> samples = new Int2ObjectLinkedOpenHashMap<>();
+    private final SampleMap samples = new SampleMap();
 
-    private final RoaringBitmap occupiedChunks = new RoaringBitmap();
     private final RoaringBitmap inheritingChunks = new RoaringBitmap();
-    private final IntLinkedOpenHashSet dirtyChunks = new IntLinkedOpenHashSet();
+    private final RoaringBitmap dirtyChunks = new RoaringBitmap();
+    private final List<KeyRange> clearedRanges = new ArrayList<>();
     private LargestChunks largestChunks = new LargestChunks(samples);
 
     ChunkSamples(KeyValueStore store) {
@@ -51,16 +56,12 @@ public final class ChunkSamples {
     }
 
     public long sumBytes(int start, int end) {
-        long total = 0;
-        for (int chunk = findOccupied(start); chunk < end; chunk = findOccupied(chunk + 1)) {
-            total += samples.get(chunk).getByteCount();
-        }
-        return total;
+        return samples.sumBytes(start, end);
     }
 
     public double estimateRowCount(int start, int end) {
         double total = 0;
-        for (int chunk = findOccupied(start); chunk < end; chunk = findOccupied(chunk + 1)) {
+        for (int chunk = samples.findOccupied(start); chunk < end; chunk = samples.findOccupied(chunk + 1)) {
             total += samples.get(chunk).estimateRowCount();
         }
         return total;
@@ -68,12 +69,12 @@ public final class ChunkSamples {
 
     /** Nothing verifies the samples against the rows, so this must not decide whether a row exists. */
     boolean hasSamples(int start, int end) {
-        return findOccupied(start) < end;
+        return samples.findOccupied(start) < end;
     }
 
     /** Records that the row has {@code value}, where null means no row. Returns the change in the chunk's size. */
     long recordRow(int chunk, byte[] rowKey, byte @Nullable [] value) {
-        ByteSample sample = samples.get(chunk);
+        ByteSample sample = samples.find(chunk);
         if (sample == null) {
             sample = new ByteSample();
             putSample(chunk, sample);
@@ -81,6 +82,7 @@ public final class ChunkSamples {
         }
         long oldByteCount = sample.getByteCount();
         if (updateSample(sample, rowKey, value)) {
+            samples.recordGrowth(chunk, sample.getByteCount() - oldByteCount);
             largestChunks.recordSize(chunk, sample.getByteCount());
             dirtyChunks.add(chunk);
         }
@@ -104,7 +106,8 @@ public final class ChunkSamples {
 
     /** Divides each chunk's bytes evenly among its {@code factor} parts, until {@link ChunkMeasurement} corrects that. */
     void splitChunks(int factor) {
-        Map<Integer, ByteSample> parents = new TreeMap<>(samples);
+        Map<Integer, ByteSample> parents = new TreeMap<>();
+        Arrays.stream(samples.listChunks()).forEach(chunk -> parents.put(chunk, samples.get(chunk)));
         int maxEntryCount = getMaxEntryCount(parents.size() * factor);
         clear(0, Integer.MAX_VALUE);
         largestChunks = new LargestChunks(samples);
@@ -129,7 +132,7 @@ public final class ChunkSamples {
 
     /** Returns the change in the chunk's size. */
     long replaceInheritedSample(MeasuredChunk measured) {
-        ByteSample current = samples.get(measured.getChunk());
+        ByteSample current = samples.find(measured.getChunk());
         if (current == null || !current.isInherited()) {
             return 0;
         }
@@ -144,7 +147,7 @@ public final class ChunkSamples {
     }
 
     void exportSamples(int start, int end, CopyBatch.Builder batch) {
-        for (int chunk = findOccupied(start); chunk < end; chunk = findOccupied(chunk + 1)) {
+        for (int chunk = samples.findOccupied(start); chunk < end; chunk = samples.findOccupied(chunk + 1)) {
             batch.addSamples(ChunkSample.newBuilder().setChunk(chunk).setSample(encodeSample(chunk)));
         }
     }
@@ -156,20 +159,27 @@ public final class ChunkSamples {
 
     /** Adds the rows of {@code added} to the sample of {@code chunk}, and returns the change in the chunk's size. */
     long addSample(int chunk, ByteSample added) {
-        ByteSample sample = samples.containsKey(chunk) ? samples.get(chunk) : new ByteSample();
+        if (samples.find(chunk) == null) {
+            samples.put(chunk, new ByteSample());
+        }
+        ByteSample sample = samples.get(chunk);
         long oldByteCount = sample.getByteCount();
         sample.addRows(added, getMaxEntryCount(samples.size()));
+        samples.recordGrowth(chunk, sample.getByteCount() - oldByteCount);
         putSample(chunk, sample);
         dirtyChunks.add(chunk);
         return sample.getByteCount() - oldByteCount;
     }
 
     void clear(int start, int end) {
-        for (int chunk = findOccupied(start); chunk < end; chunk = findOccupied(chunk + 1)) {
-            samples.remove(chunk);
-            occupiedChunks.remove(chunk);
-            inheritingChunks.remove(chunk);
-            dirtyChunks.add(chunk);
+        RoaringBitmap removed = samples.removeRange(start, end);
+        inheritingChunks.andNot(removed);
+        if (removed.getCardinality() <= MAX_SINGLE_DELETION_COUNT) {
+            dirtyChunks.or(removed);
+        } else {
+            dirtyChunks.andNot(removed);
+            clearedRanges.add(new KeyRange(
+                    StoreKeys.encodeIndex(StoreKeys.SAMPLE, start), StoreKeys.encodeIndex(StoreKeys.SAMPLE, end)));
         }
     }
 
@@ -178,9 +188,10 @@ public final class ChunkSamples {
     }
 
     void saveChanges() {
-        while (!dirtyChunks.isEmpty()) {
-            int chunk = dirtyChunks.removeFirstInt();
-            ByteSample sample = samples.get(chunk);
+        clearedRanges.forEach(range -> store.deleteRange(range.start(), range.end()));
+        clearedRanges.clear();
+        for (int chunk : dirtyChunks.toArray()) {
+            ByteSample sample = samples.find(chunk);
             byte[] key = StoreKeys.encodeIndex(StoreKeys.SAMPLE, chunk);
             if (sample == null) {
                 store.delete(key);
@@ -188,12 +199,12 @@ public final class ChunkSamples {
                 store.put(key, sample.encode());
             }
         }
+        dirtyChunks.clear();
     }
 
     private void putSample(int chunk, ByteSample sample) {
         samples.put(chunk, sample);
         largestChunks.recordSize(chunk, sample.getByteCount());
-        occupiedChunks.add(chunk);
         if (sample.isInherited()) {
             inheritingChunks.add(chunk);
         } else {
@@ -204,11 +215,5 @@ public final class ChunkSamples {
     static int getMaxEntryCount(int sampleCount) {
         return Math.max(
                 MIN_ENTRIES_PER_CHUNK, Math.min(MAX_ENTRIES_PER_CHUNK, MAX_ENTRY_COUNT / Math.max(1, sampleCount)));
-    }
-
-    /** Returns the first occupied chunk from {@code start}, or {@link Integer#MAX_VALUE}. */
-    private int findOccupied(int start) {
-        long chunk = occupiedChunks.nextValue(start);
-        return chunk < 0 ? Integer.MAX_VALUE : (int) chunk;
     }
 }

@@ -2,7 +2,6 @@ package io.shardfence.shard.state;
 
 import io.shardfence.protocol.wire.ChunkSize;
 import io.shardfence.protocol.wire.ChunkSizes;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.Comparator;
 import java.util.TreeSet;
 import org.roaringbitmap.RoaringBitmap;
@@ -16,13 +15,13 @@ final class LargestChunks {
     /** The mean number of chunks that scans visit for each result. */
     private static final int SCANNED_CHUNKS_PER_RESULT = 4096;
 
-    private final Int2ObjectMap<ByteSample> samples;
+    private final SampleMap samples;
     private final RoaringBitmap candidates = new RoaringBitmap();
     private long maxOtherByteCount = Long.MAX_VALUE;
     /** The first result needs a scan, whatever the number of chunks. */
     private long scanCredit = Integer.MAX_VALUE;
 
-    LargestChunks(Int2ObjectMap<ByteSample> samples) {
+    LargestChunks(SampleMap samples) {
         this.samples = samples;
     }
 
@@ -41,8 +40,8 @@ final class LargestChunks {
         }
         TreeSet<ChunkSize> largest =
                 new TreeSet<>(Comparator.comparingLong(ChunkSize::getByteCount).thenComparingInt(ChunkSize::getChunk));
-        for (int chunk : scans ? samples.keySet().toIntArray() : candidates.toArray()) {
-            ByteSample sample = samples.get(chunk);
+        for (int chunk : scans ? samples.listChunks() : candidates.toArray()) {
+            ByteSample sample = samples.find(chunk);
             if (sample != null && sample.getByteCount() > maxOtherByteCount) {
                 largest.add(ChunkSize.newBuilder()
                         .setChunk(chunk)

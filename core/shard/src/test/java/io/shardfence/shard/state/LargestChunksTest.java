@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.protocol.wire.ChunkSize;
 import io.shardfence.protocol.wire.ChunkSizes;
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -14,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class LargestChunksTest {
     private static final int CHUNK_COUNT = 20_000;
 
-    private final Int2ObjectMap<ByteSample> samples = new Int2ObjectLinkedOpenHashMap<>();
+    private final SampleMap samples = new SampleMap();
     private final LargestChunks largestChunks = new LargestChunks(samples);
 
     LargestChunksTest() {
@@ -36,11 +34,11 @@ class LargestChunksTest {
             assertThat(sizes.getLargestChunksList())
                     .allMatch(size ->
                             size.getByteCount() == samples.get(size.getChunk()).getByteCount());
-            assertThat(samples.keySet()
-                            .intStream()
+            assertThat(IntStream.of(samples.listChunks())
+                            .boxed()
                             .filter(chunk -> samples.get(chunk).getByteCount() > sizes.getMaxOtherByteCount()))
                     .isSubsetOf(listed);
-            samples.remove((int) listed.get(0));
+            samples.removeRange(listed.get(0), listed.get(0) + 1);
         }
     }
 
@@ -49,7 +47,7 @@ class LargestChunksTest {
         IntStream.range(0, 100).forEach(chunk -> setSize(chunk, 1 << 20));
         assertThat(largestChunks.computeSizes().getMaxOtherByteCount()).isEqualTo(1 << 20);
 
-        IntStream.range(0, 100).forEach(samples::remove);
+        samples.removeRange(0, 100);
 
         assertThat(IntStream.range(0, 5)
                         .mapToLong(count -> largestChunks.computeSizes().getMaxOtherByteCount()))
