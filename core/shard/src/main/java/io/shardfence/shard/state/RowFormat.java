@@ -52,11 +52,16 @@ public final class RowFormat {
 
     /** Returns the format that decodes the values of this one and of {@code other}, and writes at the higher of their versions. */
     RowFormat mergeVersioning(RowVersioning other) {
-        return new RowFormat(LegacyRowFormat.mergeVersioning(versioning, other), checksumMarkers);
+        return other.equals(versioning)
+                ? this
+                : new RowFormat(LegacyRowFormat.mergeVersioning(versioning, other), checksumMarkers);
     }
 
     /** Returns the format that also accepts the rows which {@code other} describes. */
     RowFormat mergeChecksumMarkers(ChecksumMarkers other) {
+        if (other.equals(checksumMarkers)) {
+            return this;
+        }
         return withChecksumMarkers(ChecksumMarkers.newBuilder()
                 .addAllMarkers(Stream.concat(checksumMarkers.getMarkersList().stream(), other.getMarkersList().stream())
                         .distinct()
