@@ -1,27 +1,32 @@
 package io.shardfence.storage.rocks;
 
-import io.shardfence.protocol.env.BulkVisitor;
 import io.shardfence.storage.table.DiskTableFiles;
 import java.nio.ByteBuffer;
 import org.rocksdb.PerfContext;
 import org.rocksdb.PerfLevel;
 import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 
 /** Passes the rows of a long scan to a visitor. It charges the pacer for the blocks that its thread reads, and blocks to keep the rate. */
 final class BulkScan implements RowCursor.Visitor {
-    private static final int BUFFER_BYTES = 64 << 10;
+    static final int BUFFER_BYTES = 64 << 10;
     private static final ThreadLocal<ByteBuffer> VALUE_BUFFER =
             ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(BUFFER_BYTES));
 
     private final ByteBuffer valueBuffer = VALUE_BUFFER.get();
-    private final BulkVisitor visitor;
+    private final BulkScan.Visitor visitor;
     private final DiskTableFiles tableFiles;
     private final PerfContext threadCounters;
     private long unpacedRowByteCount;
     private long pacedTimeNs = System.nanoTime();
 
+    /** A value passes through a direct buffer, unless it is large. */
+    interface Visitor {
+        boolean visitRow(byte[] key, ByteBuffer value) throws RocksDBException;
+    }
+
     /** Must run on the thread that scans. */
-    BulkScan(RocksDB database, BulkVisitor visitor, DiskTableFiles tableFiles) {
+    BulkScan(RocksDB database, BulkScan.Visitor visitor, DiskTableFiles tableFiles) {
         this.visitor = visitor;
         this.tableFiles = tableFiles;
         database.setPerfLevel(PerfLevel.ENABLE_COUNT);
@@ -30,13 +35,13 @@ final class BulkScan implements RowCursor.Visitor {
     }
 
     @Override
-    public boolean visit(byte[] key, RowCursor cursor) {
+    public boolean visit(byte[] key, RowCursor cursor) throws RocksDBException {
         int valueLength = cursor.copyValue(valueBuffer);
         unpacedRowByteCount += key.length + valueLength;
         if (unpacedRowByteCount >= StateDatabase.READAHEAD_BYTES) {
             paceReads();
         }
-        return visitor.visitRow(key, 0, valueLength <= BUFFER_BYTES ? valueBuffer : ByteBuffer.wrap(cursor.getValue()));
+        return visitor.visitRow(key, valueLength <= BUFFER_BYTES ? valueBuffer : ByteBuffer.wrap(cursor.getValue()));
     }
 
     void paceReads() {

@@ -102,7 +102,8 @@ final class RocksSnapshot implements StoreSnapshot {
         context.threads()
                 .bulkReaders
                 .submit(() -> runCall(() -> {
-                    byte[] nextKey = runBulkScan(checkedRanges, minVersion, visitor);
+                    byte[] nextKey =
+                            runBulkScan(checkedRanges, minVersion, (key, value) -> visitor.visitRow(key, 0, value));
                     context.threads().runOnLogicThread(() -> {
                         if (!closed) {
                             onEnd.accept(nextKey);
@@ -112,7 +113,7 @@ final class RocksSnapshot implements StoreSnapshot {
     }
 
     /** RocksDB's own readahead grows with each file's scan. A fixed one would waste most of what it reads from small levels. */
-    private byte @Nullable [] runBulkScan(List<KeyRange> ranges, int minVersion, BulkVisitor visitor)
+    private byte @Nullable [] runBulkScan(List<KeyRange> ranges, int minVersion, BulkScan.Visitor visitor)
             throws RocksDBException {
         try (AbstractTableFilter filter = source.createFilter(minVersion)) {
             BulkScan scan = new BulkScan(context.database().rocks, visitor, context.tableFiles());
@@ -149,7 +150,7 @@ final class RocksSnapshot implements StoreSnapshot {
             RowCheck check,
             Consumer<TableExport> onEnd) {
         TableRequest request = new TableRequest(checkRanges(ranges), strippedByteCount, newPrefix, maxBytes, check);
-        submitExport(() -> new Export(scanTable(request, (key, value) -> key.length + value.remaining()), null), onEnd);
+        submitExport(() -> new Export(scanTable(request, (key, value) -> {}), null), onEnd);
     }
 
     /** Makes this snapshot a checkpoint. */
@@ -191,12 +192,8 @@ final class RocksSnapshot implements StoreSnapshot {
                 key -> StoreSnapshot.replacePrefix(key, request.strippedByteCount(), request.newPrefix()),
                 request.maxBytes(),
                 request.check(),
-                sink,
-                context.tableFiles());
-        byte[] nextKey = visitRows(
-                request.ranges(),
-                () -> new ReadOptions().setFillCache(false).setReadaheadSize(StateDatabase.READAHEAD_BYTES),
-                (key, cursor) -> !closed && scan.visit(key, cursor));
+                sink);
+        byte[] nextKey = runBulkScan(request.ranges(), 0, scan);
         return scan.hasRejectedRow()
                 ? TableExport.FAILED
                 : new TableExport(null, scan.getRowByteCount(), nextKey, false);
@@ -204,7 +201,7 @@ final class RocksSnapshot implements StoreSnapshot {
 
     private Export writeTable(TableRequest request) throws RocksDBException {
         try (TableWriter writer = new TableWriter(context.database().exportOptions)) {
-            TableExport scanned = scanTable(request, writer);
+            TableExport scanned = scanTable(request, writer::addRow);
             TableExport result = scanned.failed() ? scanned : writer.finish(scanned.rowByteCount(), scanned.nextKey());
             return new Export(result, result.table() == null ? null : FileChannel.open(writer.file.getPath()));
         } catch (IOException | UncheckedIOException e) {

@@ -14,7 +14,7 @@ import org.rocksdb.RocksDBException;
 /** Writes the table file of a restore or an import with the options and the checks of an export. */
 final class RowTableOutput implements TableOutput {
     private static final ThreadLocal<ByteBuffer> VALUE_BUFFER =
-            ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(TableScan.BUFFER_BYTES));
+            ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(BulkScan.BUFFER_BYTES));
 
     private final ByteBuffer valueBuffer = VALUE_BUFFER.get();
     private final TableWriter writer;
@@ -30,7 +30,7 @@ final class RowTableOutput implements TableOutput {
         try {
             return writer.addRow(
                     key,
-                    value.length <= TableScan.BUFFER_BYTES
+                    value.length <= BulkScan.BUFFER_BYTES
                             ? valueBuffer.clear().put(value).flip()
                             : ByteBuffer.wrap(value));
         } catch (RocksDBException e) {

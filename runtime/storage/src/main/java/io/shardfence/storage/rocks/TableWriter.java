@@ -24,8 +24,8 @@ import org.rocksdb.SstFileWriter;
 import org.slf4j.LoggerFactory;
 
 /** Writes one export into memory. */
-final class TableWriter implements TableScan.Sink, ExportedFile, AutoCloseable {
-    private static final int BUFFER_BYTES = TableScan.BUFFER_BYTES;
+final class TableWriter implements ExportedFile, AutoCloseable {
+    private static final int BUFFER_BYTES = BulkScan.BUFFER_BYTES;
     private static final SecureRandom ID_GENERATOR = new SecureRandom();
     private static final ThreadLocal<ByteBuffer> KEY_BUFFER =
             ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(BUFFER_BYTES));
@@ -60,8 +60,7 @@ final class TableWriter implements TableScan.Sink, ExportedFile, AutoCloseable {
     }
 
     /** Returns the growth of the file. */
-    @Override
-    public long addRow(byte[] key, ByteBuffer value) throws RocksDBException {
+    long addRow(byte[] key, ByteBuffer value) throws RocksDBException {
         openWriter();
         if (value.isDirect() && key.length <= BUFFER_BYTES) {
             readRows.addRow(keyBuffer.clear().put(key).flip(), value);

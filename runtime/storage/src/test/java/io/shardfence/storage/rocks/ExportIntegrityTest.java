@@ -35,6 +35,9 @@ class ExportIntegrityTest {
     void loadRows(@TempDir Path directory) {
         driver = new StoreDriver(directory, SmallStores::open);
         driver.loadRows(1, ROW_COUNT);
+        // Only reads from the disk are reported to the pacer, and the flush has filled the cache.
+        driver.close();
+        driver = new StoreDriver(directory, SmallStores::open);
         earlierExports = listExports();
     }
 
