@@ -45,5 +45,5 @@ The model also shows that a missing row, a rebuild from that replica, and a flip
 
 ## Cost
 
-Each batch of a scan takes one more entry in the donor's log, and two messages. The CPU time is in [row-checksums.md](row-checksums.md#cost). The confirmer charges its disk pacer with uncompressed bytes, since it writes no file that would tell the others.
-Delete records, which only incremental backups use, are not confirmed.
+Each batch of a scan takes one more entry in the donor's log, and two messages. The CPU time is in [row-checksums.md](row-checksums.md#cost).
+Delete records were at first not confirmed, which [could bring a deleted row back](../bugs/unconfirmed-delete-records.md).
