@@ -27,6 +27,7 @@ import io.shardfence.simulator.cluster.RuleSet;
 import io.shardfence.simulator.cluster.SimulatedCluster;
 import io.shardfence.simulator.cluster.SimulatedNode;
 import io.shardfence.simulator.workload.MemoryRepository;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -58,7 +59,7 @@ class RepositoryJobTest {
             @Override
             public void onCoordinatorAction(
                     long index, int ordinal, long term, CoordinatorAction action, boolean accepted) {
-                assertThat(action.toByteString().toStringUtf8())
+                assertThat(new String(action.toByteArray(), StandardCharsets.ISO_8859_1))
                         .doesNotContain(MemoryRepository.SECRETS.getKey().toStringUtf8());
             }
         });
