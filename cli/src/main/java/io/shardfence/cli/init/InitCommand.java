@@ -6,6 +6,8 @@ import io.shardfence.config.ClusterFile;
 import io.shardfence.config.ClusterFileBuilder;
 import io.shardfence.config.CredentialsGenerator;
 import io.shardfence.config.NodeEntry;
+import io.shardfence.protocol.Defaults;
+import io.shardfence.protocol.Limits;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -59,7 +61,7 @@ public final class InitCommand extends CliCommand {
             description = "Put the coordinators on these hosts instead.")
     private List<String> coordinatorHosts = new ArrayList<>();
 
-    @Option(names = "--shards", paramLabel = "N", description = "Shard count (default: 3 for each server).")
+    @Option(names = "--shards", paramLabel = "N", description = "Shard count (default: 10 for each server, at most 16384).")
     private @Nullable Integer shardCount;
 
     @Mixin
@@ -128,7 +130,7 @@ public final class InitCommand extends CliCommand {
                 .setCredentialsDirectory(CREDENTIALS_DIRECTORY)
                 .setDataRoot(dataRoot)
                 .setListenHost(listenHost)
-                .setShardCount(shardCount == null ? 3 * serverHosts.size() : shardCount);
+                .setShardCount(shardCount == null ? Math.min(Limits.MAX_SHARD_COUNT, Defaults.SHARDS_PER_SERVER * serverHosts.size()) : shardCount);
         layout.applyTo(builder);
         List<Host> chosenHosts = coordinatorHosts.isEmpty()
                 ? NodeLayout.chooseCoordinatorHosts(serverHosts, coordinatorCount)

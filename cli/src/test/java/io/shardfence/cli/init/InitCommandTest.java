@@ -111,7 +111,7 @@ class InitCommandTest {
                 .err();
 
         assertThat(twoZones)
-                .contains("zone x has 3 of 5 coordinators", "18 of 18 shards have no majority without one zone");
+                .contains("zone x has 3 of 5 coordinators", "60 of 60 shards have no majority without one zone");
         assertThat(threeZones).isEmpty();
     }
 

@@ -9,5 +9,8 @@ public final class Defaults {
     /** Keeps the mean size of a growing cluster's chunks between 48 and 96 MiB. */
     public static final long SPLIT_CHUNK_BYTES = 96 << 20;
 
+    /** A replica is then about 3% of a server's rows, so whole replicas even out the disks and 30 servers share a repair. */
+    public static final int SHARDS_PER_SERVER = 10;
+
     private Defaults() {}
 }

@@ -3,6 +3,7 @@ package io.shardfence.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shardfence.protocol.ReplicaPlacement.Donors;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.ShardInfo;
 import java.util.List;
@@ -18,7 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class ReplicaPlacementTest {
     @ParameterizedTest
-    @CsvSource({"3, 9, 1", "4, 24, 1", "16, 400, 1", "400, 400, 1", "6, 60, 3", "30, 100, 3"})
+    @CsvSource({"3, 9, 1", "4, 24, 1", "16, 400, 1", "400, 400, 1", "6, 60, 3", "30, 100, 3", "400, 4000, 1", "399, 3990, 3", "25, 250, 1", "1000, 10000, 1"})
     void initialPlacementIsEvenAndNeedsNoRebalancing(int serverCount, int shardCount, int zoneCount) {
         List<Integer> servers = listIds(serverCount);
         List<NodeInfo> nodes = createNodes(serverCount, zoneCount);
@@ -34,7 +35,7 @@ class ReplicaPlacementTest {
             assertThat(replicas.stream().map(server -> server % zoneCount).distinct())
                     .hasSize(zoneCount);
             assertThat(placement.rebalanceReplicas(
-                            replicas, placement.selectCandidates(servers), server -> true, false))
+                            replicas, placement.selectCandidates(servers, 3), server -> true, Donors.ALL))
                     .isEmpty();
             assertThat(placement.rebalanceLeader(replicas, 0)).isEmpty();
         }
@@ -47,8 +48,7 @@ class ReplicaPlacementTest {
         ReplicaPlacement placement = new ReplicaPlacement(createNodes(serverCount, zoneCount), List.of());
         Map<Integer, Set<Integer>> membersByServer = new TreeMap<>();
 
-        for (int shard = 0; shard < shardCount; shard++) {
-            List<Integer> replicas = placement.placeShard(3, servers);
+        for (List<Integer> replicas : placement.placeAddedShards(shardCount, 3, servers, false)) {
             replicas.forEach(server -> membersByServer
                     .computeIfAbsent(server, id -> new TreeSet<>())
                     .addAll(replicas));
@@ -59,6 +59,34 @@ class ReplicaPlacementTest {
                         .average()
                         .orElseThrow())
                 .isGreaterThanOrEqualTo(minMeanPeerCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"400, 1", "400, 3", "400, 5", "1000, 3", "50, 3", "24, 1"})
+    void tenShardsForEachServerShareAboutTenCopysets(int serverCount, int zoneCount) {
+        List<Integer> servers = listIds(serverCount);
+        List<List<Integer>> shards = new ReplicaPlacement(createNodes(serverCount, zoneCount), List.of())
+                .placeShards(10 * serverCount, 3, servers);
+
+        List<List<Integer>> copysets =
+                shards.stream().map(Copysets::toCopyset).distinct().toList();
+        assertThat(copysets).hasSizeLessThanOrEqualTo(10 * serverCount / 3);
+        for (int server : servers) {
+            List<List<Integer>> ownCopysets =
+                    copysets.stream().filter(copyset -> copyset.contains(server)).toList();
+            assertThat(ownCopysets).hasSizeLessThanOrEqualTo(12);
+            assertThat(ownCopysets.stream().flatMap(List::stream).distinct()).hasSizeGreaterThanOrEqualTo(9);
+        }
+    }
+
+    /** The expected values are the results of version 0.6.2, whose log entries must apply alike. */
+    @ParameterizedTest
+    @CsvSource({"12, 60, 3, -383251827", "100, 1000, 1, -1469466677", "50, 600, 4, 202026247"})
+    void addedShardsOfOldLogEntriesKeepTheirServers(int serverCount, int shardCount, int zoneCount, int expectedHash) {
+        assertThat(new ReplicaPlacement(createNodes(serverCount, zoneCount), List.of())
+                        .placeAddedShards(shardCount, 3, listIds(serverCount), false)
+                        .hashCode())
+                .isEqualTo(expectedHash);
     }
 
     @Test
@@ -91,8 +119,8 @@ class ReplicaPlacementTest {
                         .setHost("host-" + id / 2)
                         .build())
                 .toList();
-        assertThat(new ReplicaPlacement(nodes, List.of()).placeShard(3, listIds(6)))
-                .containsExactly(0, 2, 4);
+        assertThat(new ReplicaPlacement(nodes, List.of()).placeShards(1, 3, listIds(6)))
+                .containsExactly(List.of(0, 2, 4));
     }
 
     @Test
@@ -109,13 +137,13 @@ class ReplicaPlacementTest {
     void rebalancingRestoresLostZone() {
         ReplicaPlacement placement = new ReplicaPlacement(createNodes(4, 3), List.of(createShard(0, 1, 3)));
         assertThat(placement.rebalanceReplicas(
-                        List.of(0, 1, 3), placement.selectCandidates(listIds(4)), server -> true, false))
+                        List.of(0, 1, 3), placement.selectCandidates(listIds(4), 3), server -> true, Donors.ALL))
                 .contains(List.of(1, 3, 2));
     }
 
     @Test
     void tooFewServersAreRefused() {
-        assertThatThrownBy(() -> new ReplicaPlacement(createNodes(2, 1), List.of()).placeShard(3, listIds(2)))
+        assertThatThrownBy(() -> new ReplicaPlacement(createNodes(2, 1), List.of()).placeShards(1, 3, listIds(2)))
                 .hasMessage("3 replicas need as many servers, but there are 2");
     }
 

@@ -211,7 +211,7 @@ final class CommandHandler {
             return action;
         }
         return action.toBuilder()
-                .addAllSilentServers(capacity.listUnfitFounders())
+                .addAllSilentServers(capacity.listUnfitFounders()).setSharesCopysets(true)
                 .build();
     }
 

@@ -3,7 +3,9 @@ package io.shardfence.coordinator.placement;
 import io.shardfence.coordinator.context.ServerStates;
 import io.shardfence.coordinator.space.DiskSpace;
 import io.shardfence.coordinator.state.FailureDomain;
+import io.shardfence.protocol.Copysets;
 import io.shardfence.protocol.ReplicaPlacement;
+import io.shardfence.protocol.ReplicaPlacement.Donors;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.PlannedReplicaMove;
@@ -58,7 +60,7 @@ final class ReplicaPlanner {
     private final PlacementSnapshot snapshot;
     private final ServerStates servers;
     private final ReplicaPlacement placement;
-    private final ReplicaPlacement.Candidates candidates;
+    private ReplicaPlacement.Candidates candidates;
     private final DiskSpace space;
     private final FullnessForecast forecast;
     private final Map<Integer, NodeInfo> nodes = new LinkedHashMap<>();
@@ -80,7 +82,7 @@ final class ReplicaPlanner {
         servers = snapshot.servers();
         Topology topology = snapshot.topology();
         placement = new ReplicaPlacement(topology);
-        candidates = placement.selectCandidates(servers.available());
+        candidates = placement.selectCandidates(servers.available(), topology.getShards(0).getTargetReplicasCount());
         forecast = new FullnessForecast(snapshot);
         topology.getNodesList().forEach(node -> nodes.put(node.getId(), node));
         topology.getShardsList().stream()
@@ -180,8 +182,9 @@ final class ReplicaPlanner {
             forecast.fitShares();
             hasImproved = false;
             // Servers above their share give first, so that none needs a replica back.
-            while (improveDrafts(shards, drafts, fullServers, true)
-                    || improveDrafts(shards, drafts, fullServers, false)) {
+            while ((candidates.boundsCopysets() && improveDrafts(shards, drafts, fullServers, Donors.ABOVE_ROUNDED_SHARE))
+                    || improveDrafts(shards, drafts, fullServers, Donors.ABOVE_SHARE)
+                    || improveDrafts(shards, drafts, fullServers, Donors.ALL)) {
                 hasImproved = true;
             }
         }
@@ -257,20 +260,36 @@ final class ReplicaPlanner {
     }
 
     private boolean improveDrafts(
-            List<ShardInfo> shards, List<ShardInfo> drafts, Set<Integer> fullServers, boolean surplusOnly) {
+            List<ShardInfo> shards, List<ShardInfo> drafts, Set<Integer> fullServers, Donors donors) {
         boolean hasImproved = false;
-        for (int index = 0; index < shards.size(); index++) {
+        if (candidates.boundsCopysets()) {
+            // The lowest cost of a move rises as new servers fill, and then rules out most shards without a search.
+            candidates = placement.selectCandidates(servers.available(), snapshot.topology().getShards(0).getTargetReplicasCount());
+        }
+        for (int index : listIndexesByCopyset(drafts)) {
             Optional<ShardInfo> improved =
-                    rebalanceReplicas(shards.get(index), drafts.get(index), fullServers, surplusOnly);
+                    rebalanceReplicas(shards.get(index), drafts.get(index), fullServers, donors);
             drafts.set(index, improved.orElse(drafts.get(index)));
             hasImproved |= improved.isPresent();
         }
         return hasImproved;
     }
 
+    /** Shards of one copyset are consecutive, so that they move together before their servers have given enough. */
+    private List<Integer> listIndexesByCopyset(List<ShardInfo> drafts) {
+        Map<List<Integer>, List<Integer>> indexesByCopyset = new LinkedHashMap<>();
+        for (int index = 0; index < drafts.size(); index++) {
+            List<Integer> copyset = candidates.boundsCopysets()
+                    ? Copysets.toCopyset(drafts.get(index).getTargetReplicasList())
+                    : List.of();
+            indexesByCopyset.computeIfAbsent(copyset, added -> new ArrayList<>()).add(index);
+        }
+        return indexesByCopyset.values().stream().flatMap(List::stream).toList();
+    }
+
     /** Improves {@code draft}, which is {@code shard} or this plan's earlier result for it, by one further move. */
     private Optional<ShardInfo> rebalanceReplicas(
-            ShardInfo shard, ShardInfo draft, Set<Integer> fullServers, boolean surplusOnly) {
+            ShardInfo shard, ShardInfo draft, Set<Integer> fullServers, Donors donors) {
         if (draft.hasPlannedMove() || shard.hasPlannedMove()) {
             return draft.equals(shard) ? continueSpreading(shard) : Optional.empty();
         }
@@ -284,9 +303,9 @@ final class ReplicaPlanner {
                                         && forecast.getFullnessWith(server, shard.getId())
                                                 < space.getTransferLimit(server, DiskSpace.BALANCE_LIMIT)
                                                         - FORECAST_MARGIN)),
-                surplusOnly);
+                donors);
         if (targets.isEmpty()
-                && !surplusOnly
+                && donors == Donors.ALL
                 && draft.equals(shard)
                 && remainingForecastCount > 0
                 && lackedRoom
@@ -411,7 +430,7 @@ final class ReplicaPlanner {
                 .filter(server -> hasRoom(shard, server, DiskSpace.HARD_LIMIT))
                 .toList();
         return placement
-                .chooseReplacement(replicas, source, withRoom)
+                .chooseSuccessor(replicas, source, withRoom, candidates)
                 .map(server -> setTargets(shard, Topologies.substituteReplica(replicas, source, server))
                         .setRebalancing(false)
                         .build());

@@ -26,7 +26,6 @@ final class CommandValidator {
     private static final int MAX_TEXT_LENGTH = 1024;
     private static final int MAX_COMMAND_BYTES = 256 << 10;
     private static final int MAX_WINDOW_COUNT = 48;
-    private static final int MAX_NEW_SHARD_COUNT = 1024;
     private static final int MAX_CHANGED_NODE_COUNT = 1_000;
     private static final int MAX_PORT = 65_535;
     private static final long MAX_STOP_GRACE_MS = 1_000;
@@ -107,7 +106,7 @@ final class CommandValidator {
                         "accept_data_loss needs unmarked");
             case START_SCRUB, FINALIZE_UPGRADE, RESUME_HISTORY -> {}
             case ADD_SHARDS ->
-                problems.checkRange("count", command.getAddShards().getCount(), 1, MAX_NEW_SHARD_COUNT);
+                problems.checkRange("count", command.getAddShards().getCount(), 1, Limits.MAX_SHARD_COUNT);
             case BEGIN_RESTORE -> {
                 checkName("backup", command.getBeginRestore().getBackup());
                 checkText("source", command.getBeginRestore().getSource());

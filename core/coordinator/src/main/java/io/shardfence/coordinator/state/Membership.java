@@ -161,7 +161,7 @@ public final class Membership {
         return true;
     }
 
-    Outcome addShards(int count, List<Integer> silentServers) {
+    Outcome addShards(int count, List<Integer> silentServers, boolean sharesCopysets) {
         int firstShard = topology.getShardsCount();
         if (firstShard + count > Limits.MAX_SHARD_COUNT) {
             return Outcomes.createRejected("the cluster would have " + (firstShard + count)
@@ -177,8 +177,8 @@ public final class Membership {
         }
         Topology.Builder next = topology.toBuilder();
         Outcome.Builder outcome = Outcomes.createOk();
-        for (int shard = firstShard; shard < firstShard + count; shard++) {
-            List<Integer> replicas = placement.placeShard(replicaCount, servers);
+        for (List<Integer> replicas : placement.placeAddedShards(count, replicaCount, servers, sharesCopysets)) {
+            int shard = next.getShardsCount();
             next.addShards(Topologies.createFormingShard(shard, replicas));
             outcome.addShards(shard);
         }

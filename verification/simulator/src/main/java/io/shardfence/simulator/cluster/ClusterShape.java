@@ -79,8 +79,8 @@ public record ClusterShape(
         ReplicaPlacement placement = new ReplicaPlacement(nodes, List.of());
         Topology.Builder topology =
                 Topology.newBuilder().setChunkCount(chunkCount).addAllNodes(nodes);
-        for (int shard = 0; shard < shardCount; shard++) {
-            List<Integer> replicas = placement.placeShard(replicaCount, servers);
+        for (List<Integer> replicas : placement.placeAddedShards(shardCount, replicaCount, servers, true)) {
+            int shard = topology.getShardsCount();
             topology.addShards(Topologies.createFormingShard(shard, replicas)
                     .setInitialChunks(ChunkSpace.createRange(getFirstChunk(shard), getFirstChunk(shard + 1))));
         }
