@@ -19,6 +19,11 @@ public final class ShardWeights {
     /** A server this close to the mean changes no weight, so shards stay equal wherever that is good enough. */
     private static final double TOLERANCE = 1.02;
 
+    /** One replica more or less among 30 is within this. Chunk moves would write several replicas' bytes to even that out. */
+    private static final double SMALL_REPLICA_TOLERANCE = 1.035;
+
+    private static final int MIN_SMALL_REPLICAS_PER_SERVER = 25;
+
     /** Where no weights fit, the iteration would empty some shards for almost no gain. */
     private static final double MIN_WEIGHT = 0.2;
 
@@ -51,9 +56,10 @@ public final class ShardWeights {
         int[] incomplete = IntStream.range(0, shards.size())
                 .filter(index -> replicas[index].length < shards.get(index).getTargetReplicasCount())
                 .toArray();
+        double tolerance = Arrays.stream(replicas).mapToInt(servers -> servers.length).sum() >= MIN_SMALL_REPLICAS_PER_SERVER * disks.length ? SMALL_REPLICA_TOLERANCE : TOLERANCE;
         boolean changed = true;
         for (int iteration = 0; iteration < MAX_ITERATION_COUNT && changed; iteration++) {
-            changed = scaleWeights(weights, replicas, disks);
+            changed = scaleWeights(weights, replicas, disks, tolerance);
             double maxWeight = incomplete.length == 0
                     ? 0
                     : Arrays.stream(weights).average().orElseThrow();
@@ -71,7 +77,7 @@ public final class ShardWeights {
     }
 
     /** One step of iterative proportional fitting. Returns whether a server was outside the tolerance. */
-    private static boolean scaleWeights(double[] weights, int[][] replicas, double[] disks) {
+    private static boolean scaleWeights(double[] weights, int[][] replicas, double[] disks, double tolerance) {
         double[] errors = new double[disks.length];
         for (int shard = 0; shard < weights.length; shard++) {
             for (int server : replicas[shard]) {
@@ -81,7 +87,7 @@ public final class ShardWeights {
         double meanFullness = Arrays.stream(errors).sum() / Arrays.stream(disks).sum();
         for (int server = 0; server < disks.length; server++) {
             double fullness = errors[server] / disks[server] / meanFullness;
-            errors[server] = fullness > TOLERANCE ? fullness / TOLERANCE : Math.min(1, fullness * TOLERANCE);
+            errors[server] = fullness > tolerance ? fullness / tolerance : Math.min(1, fullness * tolerance);
         }
         double minWeight = MIN_WEIGHT * Arrays.stream(weights).average().orElse(1);
         for (int shard = 0; shard < weights.length; shard++) {
