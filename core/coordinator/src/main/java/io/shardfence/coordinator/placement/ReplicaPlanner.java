@@ -67,6 +67,7 @@ final class ReplicaPlanner {
     /** The servers that a repair is replacing. One that has returned seems empty, but will get its replicas back. */
     private final Set<Integer> replacedServers = new LinkedHashSet<>();
 
+    private final Map<Integer, Integer> incomingCountsByServer = new LinkedHashMap<>();
     private final List<Integer> plannedServers = new ArrayList<>();
     private final Set<String> blockers = new LinkedHashSet<>();
     private @Nullable IntToDoubleFunction latestFullness;
@@ -84,6 +85,7 @@ final class ReplicaPlanner {
         placement = new ReplicaPlacement(topology);
         candidates = placement.selectCandidates(servers.available(), topology.getShards(0).getTargetReplicasCount());
         forecast = new FullnessForecast(snapshot);
+        snapshot.receivingServers().forEach(server -> incomingCountsByServer.merge(server, 1, Integer::sum));
         topology.getNodesList().forEach(node -> nodes.put(node.getId(), node));
         topology.getShardsList().stream()
                 .filter(ShardInfo::hasPlannedMove)
@@ -146,6 +148,7 @@ final class ReplicaPlanner {
         if (result.getTargetReplicasList().contains(source)) {
             blockers.add(describeBlocker(result, source, successors.isEmpty()));
         }
+        result.getReplicasList().stream().skip(shard.getReplicasCount()).forEach(server -> incomingCountsByServer.merge(server, 1, Integer::sum));
         recordChange(unplanned, result);
         return Optional.of(result).filter(changed -> !changed.equals(shard));
     }
@@ -428,6 +431,8 @@ final class ReplicaPlanner {
         List<Integer> replicas = shard.getTargetReplicasList();
         List<Integer> withRoom = successors.stream()
                 .filter(server -> hasRoom(shard, server, DiskSpace.HARD_LIMIT))
+                // A server receives large replicas one at a time, so ties go to one that receives none yet.
+                .sorted(Comparator.comparingInt(server -> candidates.boundsCopysets() ? incomingCountsByServer.getOrDefault(server, 0) : 0))
                 .toList();
         return placement
                 .chooseSuccessor(replicas, source, withRoom, candidates)

@@ -57,7 +57,7 @@ class CopysetsTest {
 
         Result result = measureChange("repair", cluster, changed -> killServer(changed, FIRST_SERVER));
 
-        assertThat(result.recipientCount()).isGreaterThanOrEqualTo(Math.min(20, SERVER_COUNT / 3 - 1));
+        assertThat(result.recipientCount()).isGreaterThanOrEqualTo(Math.min(30, SERVER_COUNT / 3 - 1));
         assertThat(result.sourceCount()).isGreaterThanOrEqualTo(10);
         assertThat(result.copiedReplicas()).isEqualTo((double) lostCount);
         assertThat(result.meanCopysetCount()).isLessThanOrEqualTo(11);
