@@ -31,3 +31,5 @@ Without writes or a latency budget the peak was 284 MiB/s. The limiting resource
 and took 95 s instead of 59 on the unequal disks.
 
 With 12 shards, an exchange for evenness ran beside the repair and copied two more replicas. The rate cannot grow with the cluster, because the number of recipients is that of the lost replicas.
+
+Since 0.7.0, clusters of more than 20 servers scatter [groups of shards](copysets.md).

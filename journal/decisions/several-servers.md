@@ -26,4 +26,4 @@ By reading, these limit a repair or growth with ten shards a server:
 
 - A node receives one large snapshot at a time (`SnapshotReceiver.getMaxRowByteCount`), and asks the leader first, however busy that is. Sources are not spread.
 - A replica is compared after its transfer, not during it. With many small replicas the two overlap by themselves.
-- `ReplicaPlacement.chooseReplacement` ignores which servers already share a shard, so each repair or move can add a triple. A bound on triples belongs there, and in `placeShard`.
+- Each repair or move can add a triple of servers. [Copysets](copysets.md) has the bound on those.

@@ -61,7 +61,10 @@ public final class InitCommand extends CliCommand {
             description = "Put the coordinators on these hosts instead.")
     private List<String> coordinatorHosts = new ArrayList<>();
 
-    @Option(names = "--shards", paramLabel = "N", description = "Shard count (default: 10 for each server, at most 16384).")
+    @Option(
+            names = "--shards",
+            paramLabel = "N",
+            description = "Shard count (default: 10 for each server, at most 16384).")
     private @Nullable Integer shardCount;
 
     @Mixin
@@ -130,7 +133,10 @@ public final class InitCommand extends CliCommand {
                 .setCredentialsDirectory(CREDENTIALS_DIRECTORY)
                 .setDataRoot(dataRoot)
                 .setListenHost(listenHost)
-                .setShardCount(shardCount == null ? Math.min(Limits.MAX_SHARD_COUNT, Defaults.SHARDS_PER_SERVER * serverHosts.size()) : shardCount);
+                .setShardCount(
+                        shardCount == null
+                                ? Math.min(Limits.MAX_SHARD_COUNT, Defaults.SHARDS_PER_SERVER * serverHosts.size())
+                                : shardCount);
         layout.applyTo(builder);
         List<Host> chosenHosts = coordinatorHosts.isEmpty()
                 ? NodeLayout.chooseCoordinatorHosts(serverHosts, coordinatorCount)

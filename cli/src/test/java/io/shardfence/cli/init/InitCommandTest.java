@@ -37,7 +37,7 @@ class InitCommandTest {
                 .extracting(NodeEntry::host)
                 .containsExactly("a1", "b1", "c1", "a2", "b2");
         assertThat(file.shards())
-                .hasSize(18)
+                .hasSize(60)
                 .allSatisfy(shard -> assertThat(shard.replicas())
                         .extracting(name -> file.getNode(name).zone())
                         .containsExactlyInAnyOrder("a", "b", "c"));

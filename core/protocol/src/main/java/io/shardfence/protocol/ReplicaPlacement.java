@@ -175,7 +175,10 @@ public final class ReplicaPlacement {
         int remainingCount = shardCount;
         while (remainingCount > 0) {
             int groupSize = Math.min(maxGroupSize, (int) Math.ceil(remainingCount * shareOfServers / 2));
-            List<Integer> copyset = chooseCopyset(replicaCount, servers, server -> maxGroupSize > 1 || isScattered(server, servers.length, unscatteredCount));
+            List<Integer> copyset = chooseCopyset(
+                    replicaCount,
+                    servers,
+                    server -> maxGroupSize > 1 || isScattered(server, servers.length, unscatteredCount));
             for (int index = 0; index < groupSize; index++) {
                 copyset.sort(Comparator.comparingInt(id -> leaderCounts.get((int) id)));
                 countPlacement(copyset, 1);
@@ -195,9 +198,7 @@ public final class ReplicaPlacement {
             replicas.add(chooseServer(
                             replicas,
                             servers,
-                            server -> isScattered.test(server)
-                                    ? countSharedShards(replicas, server.id)
-                                    : 0)
+                            server -> isScattered.test(server) ? countSharedShards(replicas, server.id) : 0)
                     .orElseThrow());
         }
         return replicas;
@@ -227,7 +228,9 @@ public final class ReplicaPlacement {
         // While every shard needs each zone, the replicas of a zone stay in it.
         Function<Server, Integer> getPool = server -> zoneCount <= replicaCount ? server.zone : 0;
         Map<Integer, Integer> countsByPool = new TreeMap<>();
-        serversById.values().forEach(server -> countsByPool.merge(getPool.apply(server), server.replicaCount, Integer::sum));
+        serversById
+                .values()
+                .forEach(server -> countsByPool.merge(getPool.apply(server), server.replicaCount, Integer::sum));
         Map<Integer, Double> weightsByPool = new TreeMap<>();
         servers.forEach(server -> weightsByPool.merge(getPool.apply(server), server.diskWeight, Double::sum));
         Map<Integer, Double> finalCounts = new LinkedHashMap<>();
@@ -242,7 +245,9 @@ public final class ReplicaPlacement {
                 servers.stream().map(server -> server.host).distinct().count(),
                 servers.stream().mapToDouble(Server::getMoveCost).min().orElse(0),
                 servers.stream().mapToInt(server -> server.replicaCount).sum()
-                        / servers.stream().mapToDouble(server -> server.diskWeight).sum(),
+                        / servers.stream()
+                                .mapToDouble(server -> server.diskWeight)
+                                .sum(),
                 finalCounts);
     }
 
@@ -263,8 +268,9 @@ public final class ReplicaPlacement {
                 }
             }
         }
-        busiestFirst.removeIf(node -> candidates.minMoveCost() >= getServer(node).getRemovedCost()
-                || !isDonor(getServer(node), candidates, donors));
+        busiestFirst.removeIf(
+                node -> candidates.minMoveCost() >= getServer(node).getRemovedCost()
+                        || !isDonor(getServer(node), candidates, donors));
         // A shard follows the others of its copyset, even if one of its other servers is busier.
         for (int node : busiestFirst) {
             Optional<List<Integer>> joined =
@@ -336,7 +342,8 @@ public final class ReplicaPlacement {
     public boolean canSpread(List<Integer> replicas, Candidates candidates) {
         return mayLackSpread(replicas, candidates)
                 && replicas.stream()
-                        .anyMatch(node -> findSuccessor(replicas, node, candidates.servers(), candidates, server -> true, 1)
+                        .anyMatch(node -> findSuccessor(
+                                        replicas, node, candidates.servers(), candidates, server -> true, 1)
                                 .isPresent());
     }
 

@@ -19,7 +19,18 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class ReplicaPlacementTest {
     @ParameterizedTest
-    @CsvSource({"3, 9, 1", "4, 24, 1", "16, 400, 1", "400, 400, 1", "6, 60, 3", "30, 100, 3", "400, 4000, 1", "399, 3990, 3", "25, 250, 1", "1000, 10000, 1"})
+    @CsvSource({
+        "3, 9, 1",
+        "4, 24, 1",
+        "16, 400, 1",
+        "400, 400, 1",
+        "6, 60, 3",
+        "30, 100, 3",
+        "400, 4000, 1",
+        "399, 3990, 3",
+        "25, 250, 1",
+        "1000, 10000, 1"
+    })
     void initialPlacementIsEvenAndNeedsNoRebalancing(int serverCount, int shardCount, int zoneCount) {
         List<Integer> servers = listIds(serverCount);
         List<NodeInfo> nodes = createNodes(serverCount, zoneCount);
@@ -72,8 +83,9 @@ class ReplicaPlacementTest {
                 shards.stream().map(Copysets::toCopyset).distinct().toList();
         assertThat(copysets).hasSizeLessThanOrEqualTo(10 * serverCount / 3);
         for (int server : servers) {
-            List<List<Integer>> ownCopysets =
-                    copysets.stream().filter(copyset -> copyset.contains(server)).toList();
+            List<List<Integer>> ownCopysets = copysets.stream()
+                    .filter(copyset -> copyset.contains(server))
+                    .toList();
             assertThat(ownCopysets).hasSizeLessThanOrEqualTo(12);
             assertThat(ownCopysets.stream().flatMap(List::stream).distinct()).hasSizeGreaterThanOrEqualTo(9);
         }

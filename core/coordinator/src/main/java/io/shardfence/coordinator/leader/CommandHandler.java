@@ -211,7 +211,8 @@ final class CommandHandler {
             return action;
         }
         return action.toBuilder()
-                .addAllSilentServers(capacity.listUnfitFounders()).setSharesCopysets(true)
+                .addAllSilentServers(capacity.listUnfitFounders())
+                .setSharesCopysets(true)
                 .build();
     }
 

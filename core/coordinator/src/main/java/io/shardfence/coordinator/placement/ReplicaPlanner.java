@@ -83,7 +83,8 @@ final class ReplicaPlanner {
         servers = snapshot.servers();
         Topology topology = snapshot.topology();
         placement = new ReplicaPlacement(topology);
-        candidates = placement.selectCandidates(servers.available(), topology.getShards(0).getTargetReplicasCount());
+        candidates = placement.selectCandidates(
+                servers.available(), topology.getShards(0).getTargetReplicasCount());
         forecast = new FullnessForecast(snapshot);
         snapshot.receivingServers().forEach(server -> incomingCountsByServer.merge(server, 1, Integer::sum));
         topology.getNodesList().forEach(node -> nodes.put(node.getId(), node));
@@ -148,7 +149,9 @@ final class ReplicaPlanner {
         if (result.getTargetReplicasList().contains(source)) {
             blockers.add(describeBlocker(result, source, successors.isEmpty()));
         }
-        result.getReplicasList().stream().skip(shard.getReplicasCount()).forEach(server -> incomingCountsByServer.merge(server, 1, Integer::sum));
+        result.getReplicasList().stream()
+                .skip(shard.getReplicasCount())
+                .forEach(server -> incomingCountsByServer.merge(server, 1, Integer::sum));
         recordChange(unplanned, result);
         return Optional.of(result).filter(changed -> !changed.equals(shard));
     }
@@ -185,7 +188,8 @@ final class ReplicaPlanner {
             forecast.fitShares();
             hasImproved = false;
             // Servers above their share give first, so that none needs a replica back.
-            while ((candidates.boundsCopysets() && improveDrafts(shards, drafts, fullServers, Donors.ABOVE_ROUNDED_SHARE))
+            while ((candidates.boundsCopysets()
+                            && improveDrafts(shards, drafts, fullServers, Donors.ABOVE_ROUNDED_SHARE))
                     || improveDrafts(shards, drafts, fullServers, Donors.ABOVE_SHARE)
                     || improveDrafts(shards, drafts, fullServers, Donors.ALL)) {
                 hasImproved = true;
@@ -267,11 +271,11 @@ final class ReplicaPlanner {
         boolean hasImproved = false;
         if (candidates.boundsCopysets()) {
             // The lowest cost of a move rises as new servers fill, and then rules out most shards without a search.
-            candidates = placement.selectCandidates(servers.available(), snapshot.topology().getShards(0).getTargetReplicasCount());
+            candidates = placement.selectCandidates(
+                    servers.available(), snapshot.topology().getShards(0).getTargetReplicasCount());
         }
         for (int index : listIndexesByCopyset(drafts)) {
-            Optional<ShardInfo> improved =
-                    rebalanceReplicas(shards.get(index), drafts.get(index), fullServers, donors);
+            Optional<ShardInfo> improved = rebalanceReplicas(shards.get(index), drafts.get(index), fullServers, donors);
             drafts.set(index, improved.orElse(drafts.get(index)));
             hasImproved |= improved.isPresent();
         }
@@ -285,7 +289,9 @@ final class ReplicaPlanner {
             List<Integer> copyset = candidates.boundsCopysets()
                     ? Copysets.toCopyset(drafts.get(index).getTargetReplicasList())
                     : List.of();
-            indexesByCopyset.computeIfAbsent(copyset, added -> new ArrayList<>()).add(index);
+            indexesByCopyset
+                    .computeIfAbsent(copyset, added -> new ArrayList<>())
+                    .add(index);
         }
         return indexesByCopyset.values().stream().flatMap(List::stream).toList();
     }
@@ -432,7 +438,8 @@ final class ReplicaPlanner {
         List<Integer> withRoom = successors.stream()
                 .filter(server -> hasRoom(shard, server, DiskSpace.HARD_LIMIT))
                 // A server receives large replicas one at a time, so ties go to one that receives none yet.
-                .sorted(Comparator.comparingInt(server -> candidates.boundsCopysets() ? incomingCountsByServer.getOrDefault(server, 0) : 0))
+                .sorted(Comparator.comparingInt(
+                        server -> candidates.boundsCopysets() ? incomingCountsByServer.getOrDefault(server, 0) : 0))
                 .toList();
         return placement
                 .chooseSuccessor(replicas, source, withRoom, candidates)

@@ -56,7 +56,11 @@ public final class ShardWeights {
         int[] incomplete = IntStream.range(0, shards.size())
                 .filter(index -> replicas[index].length < shards.get(index).getTargetReplicasCount())
                 .toArray();
-        double tolerance = Arrays.stream(replicas).mapToInt(servers -> servers.length).sum() >= MIN_SMALL_REPLICAS_PER_SERVER * disks.length ? SMALL_REPLICA_TOLERANCE : TOLERANCE;
+        double tolerance =
+                Arrays.stream(replicas).mapToInt(servers -> servers.length).sum()
+                                >= MIN_SMALL_REPLICAS_PER_SERVER * disks.length
+                        ? SMALL_REPLICA_TOLERANCE
+                        : TOLERANCE;
         boolean changed = true;
         for (int iteration = 0; iteration < MAX_ITERATION_COUNT && changed; iteration++) {
             changed = scaleWeights(weights, replicas, disks, tolerance);

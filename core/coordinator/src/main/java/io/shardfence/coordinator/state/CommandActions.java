@@ -219,7 +219,8 @@ public final class CommandActions {
             case MAINTENANCE -> state.nodes.setMaintenance(command.getMaintenance());
             case DOMAIN_MAINTENANCE -> state.nodes.setMaintenance(command.getDomainMaintenance());
             case ADD_SHARDS ->
-                state.membership.addShards(command.getAddShards().getCount(), action.getSilentServersList(), action.getSharesCopysets());
+                state.membership.addShards(
+                        command.getAddShards().getCount(), action.getSilentServersList(), action.getSharesCopysets());
             case BEGIN_RESTORE -> state.restores.beginRestore(command, action.getCapacityRefusal());
             case FINISH_RESTORE -> state.restores.finishRestore(command);
             case ABANDON_RESTORE -> state.restores.abandonRestore(command);

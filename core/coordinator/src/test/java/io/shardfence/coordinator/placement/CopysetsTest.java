@@ -85,7 +85,10 @@ class CopysetsTest {
         List<String> names = servers.stream().map(server -> "node-" + server).toList();
         long leavingCount = servers.stream().mapToLong(cluster::countReplicas).sum();
 
-        Result result = measureChange("removal", cluster, changed -> changed.runSuccessfully(Commands.createNodeChange(
+        Result result = measureChange(
+                "removal",
+                cluster,
+                changed -> changed.runSuccessfully(Commands.createNodeChange(
                         "remove",
                         ChangeNodeCommand.newBuilder()
                                 .setRemove(names.get(0))
@@ -111,7 +114,10 @@ class CopysetsTest {
     void oneCommandGivesAClusterTenShardsForEachServer() {
         CoordinatorCluster cluster = createCluster(1);
 
-        Result result = measureChange("shard add", cluster, changed -> changed.runSuccessfully(Command.newBuilder()
+        Result result = measureChange(
+                "shard add",
+                cluster,
+                changed -> changed.runSuccessfully(Command.newBuilder()
                         .setId("add")
                         .setAddShards(AddShardsCommand.newBuilder().setCount(9 * SERVER_COUNT))
                         .build()));
@@ -178,7 +184,9 @@ class CopysetsTest {
                 .toList();
         assertThat(copysets).allMatch(servers::containsAll);
         IntSummaryStatistics copysetCounts = servers.stream()
-                .mapToInt(server -> (int) copysets.stream().filter(copyset -> copyset.contains(server)).count())
+                .mapToInt(server -> (int) copysets.stream()
+                        .filter(copyset -> copyset.contains(server))
+                        .count())
                 .summaryStatistics();
         IntSummaryStatistics replicaCounts = servers.stream()
                 .mapToInt(server -> (int) cluster.countReplicas(server))
