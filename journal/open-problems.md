@@ -19,16 +19,21 @@ Figures are of 0.5.0, unless they name another version.
 | Damage | Damage in a log or a level-0 file costs a rebuild of the whole server. By reading, so does damage in a file that has just become obsolete. |
 | Damage | A node exits on a failed sync, on corruption with fewer than three replicas, and on a second corruption while `damaged/` exists. One shard without an intact peer blocks that server's rebuilds. |
 | Damage | A shard with no undamaged replica can be salvaged, but is not repaired in place. |
-| Rows | A row that is missing or outdated on one replica is read so from that replica by `GET` and `snapshot`, until a scrub, move or backup compares it. A page of a backup is uploaded unconfirmed if no other replica answers. Rows of 0.6.2 and earlier have no checksum until they are overwritten. |
-| Rows | A repaired replica counts as a spare before it is compared. A copy's delete records are not confirmed. A disputed range stays blocked while a voter is down. |
-| RESP | A half-close behind a fast backlog [still undid](bugs/half-close-proofs.md) a later write in 2 of 24 trials at 400 Mbit/s. Pipelined writers of shared keys reach about 0.2 of the throughput of private keys. |
-| RESP | Hundreds of clients that each stall after 3 MiB block a router's large values for over a minute. A `SET ... GET` is `UNKNOWN` if a failover loses its reply. |
+| Rows | A row that is missing or outdated on one replica is read so from that replica by `GET` and `snapshot`, until a scrub, move or backup compares it. Rows of 0.6.2 and earlier have no checksum until they are overwritten. |
+| Rows | The comparison of a new replica leaves out staged copies, delete records and metadata. A voter that is rebuilt in place discards its rows before any comparison. A disputed range stays blocked while a voter is down. |
+| RESP | A half-close behind a fast backlog [once undid](bugs/half-close-proofs.md) a later write in 2 of 24 trials. One cause is fixed, but 180 later trials did not show the loss even without that fix. Pipelined writers of shared keys reach about 0.2 of the throughput of private keys. |
+| RESP | Hundreds of clients that each stall after 3 MiB block a router's large values for over a minute. `MGET` replies that together exceed the memory for connections end one after another. One connection's `RANGE`, `SCAN` and `DBSIZE` run one at a time. |
+| RESP | A value that `GETDEL` or `SET GET` returned stays in the shard's write records until that router's next write to the shard. |
+| Commit witnesses | `status` and `health` do not warn of a shard without witnesses, and `node remove` does not wait for a witness's replacement. Their cost was measured only in the simulator. |
+| Backup | Every 32nd backup is full and blocks increments, and layers are not merged, so at 100 TB a schedule misses a recovery point of 5 minutes. `recover --coordinators` loses the schedule. Each scheduled job stays in `jobs` and the audit log. |
+| Backup | One server checks the existence of every file for each backup. A verification on the servers is not paced. The cut of a job has run with at most 24 shards. |
+| Loads | `import` and `restore DIR` need their command until the end. The pin of a restore whose command was closed stays. Each segment of an import fails its shard's open watches. |
 | Volumes | Seen once under overload: reads were `UNAVAILABLE` [just after](decisions/check-0.7-volumes.md#unexplained) `restore --volumes` had exited 0. A power cut a second after a restore that one node missed needs the command again. |
 | Coordinators | A shard without a leader blocks `recover --coordinators`. A server that misses two recoveries must be emptied. Empty coordinators lose settings, outcomes, the audit log and known repositories. |
 | Coordinators | After a power cut, one broken link between two of three coordinators, or between two servers that share half of the witness shards, keeps the whole cluster from serving. If half of the witness shards are lost for good, no stop is OK. |
 | Upgrades | No test fails if a change lacks its gate, and no metric shows versions. |
 | Backup | The first backup after an upgrade, a recreation or the loss of all coordinators cannot notice a mount that is missing on every machine. |
-| Scale | Topologies are sent whole, reports are not batched by server, each tick of the leader visits all shards, a health round probes all shards in one turn, and a coordinator's TLS handshakes have no limit. |
+| Scale | The leader's ticks, `status` and the balancer visit all shards: with 10,000 an idle coordinator takes 15% of a core, and a turn up to 353 ms. Its TLS handshakes have no limit. |
 | Repair | The planner does not know which links work, so a replica that is cut off from its leader can get a successor that is cut off too. |
 | Recovery | A group of three still [waits](../docs/consensus.md) if a second replica crashes within 2 minutes of a silent death, or if one of three machines that each run a coordinator and a server stays off after all stopped. |
 | Store | A long reader pins other ranges too if its changed rows do not fit twice. Opening a rebuilt replica scans metadata on the event loop. An ingestion waits for a compaction. Some aborts are followed by 300 MiB of compaction. |
@@ -78,15 +83,16 @@ Since 0.4.0:
 Since 0.5.0, the fixes have [cost](../docs/benchmarks.md#one-build-against-another) about a tenth of peak writes and a third of the moves of tiny chunks. In 0.6.0, before the log's second sync, that was 11% and 9%.
 
 Since 0.6.2, the safety fixes have [cost](decisions/cost-of-explicit-history.md) a quarter of the moves of tiny chunks, 49% more CPU time for moves of JSON rows, and 21% for imports.
-Stops among 400 processes took about 1 s, against 0.2 s before nodes were verified, on another saturated machine. The cause is unknown.
+Stops among 400 processes took about 1 s, against 0.2 s before nodes were verified, on another saturated machine. On one machine the two builds took 1.75 and 0.99 s, once each. The cause is unknown.
 
 ## Not built
 
 - A server's logic uses one core, and `runtime/server` still depends on `verification/fakes`.
-- A rebuild exports rows instead of sending the store's files.
-- A restore passes through the logs. An incremental backup scans all rows. `snapshot` needs a hold for its whole duration. Snapshot files and salvage have no HTTP routes.
+- HTTP restore, export and import run in a child JVM. `--as-of`, `export --since-backup`, `--prefix` and `--keys-file` do not exist.
+- `snapshot` needs a hold for its whole duration. Snapshot files and salvage have no HTTP routes.
 - The upgrade from 0.2.0 reads every row.
-- Users and roles, commit witnesses, `recover --lost-nodes`, and the further Redis commands.
+- Users and roles, a small client artifact, and `recover --lost-nodes`.
+- Tiny moves are not batched, one copy exports on one core, and nobody takes over the work of a slow recipient.
 
 ## Not verified
 
@@ -101,5 +107,5 @@ Stops among 400 processes took about 1 s, against 0.2 s before nodes were verifi
 - No run on 1,000 machines, on AArch64, under a real cgroup limit, or under systemd with the new unit.
 - No test fails if the `snapshot` command [omits its check](decisions/test-change-review-0.7.md) of the shard's entries.
 - Seen once: the process of a paused server vanished during a [check of RESP](decisions/check-0.7-resp.md).
-- The comparison of learners, the confirmation of backups and the checks of long commands have no model. Formation permits are argued, not model-checked. The model of table files has no change of members.
+- `watch.pml` has one key. The confirmation of backups and of delete records, the skipping of table files and the checks of long commands have no model. Formation permits are argued, not model-checked. The model of table files has no change of members.
 - That a revocation ends with a membership change is argued, not model-checked.

@@ -53,6 +53,8 @@ A table filter gets only the file's properties, and RocksJava leaves out its num
 Rows were checked and digested on the event loop, and the confirming replica copied each into the heap. A visitor now does that on the reading thread. The pacer was charged for uncompressed bytes, four times too many for JSON; it now gets
 the bytes of the blocks that the thread has read. A fixed readahead of 512 KiB for each level and page read the store three times, so RocksDB's growing one is used.
 
+The first version tested a row's version before its checksum, to save time. A simulated bit flip in the version then hid a change, which only the second replica noticed. Every scanned row is now checked.
+
 ## What is lost
 
 An incremental backup no longer reads old rows, so it no longer finds damage in them. The scrub does.

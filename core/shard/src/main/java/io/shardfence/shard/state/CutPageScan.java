@@ -30,15 +30,15 @@ final class CutPageScan implements BulkVisitor {
     public boolean visitRow(byte[] key, int keyOffset, ByteBuffer value) {
         int rowBytes = key.length - keyOffset + value.limit();
         scannedByteCount += rowBytes;
-        if (format.decodeVersion(value) < request.getMinVersion()) {
-            return true;
-        } else if (selectedByteCount >= request.getMaxBytes()) {
-            return false;
-        }
         int positionOffset = keyOffset + StoreKeys.ID_PREFIX_BYTES;
         long fingerprint = format.computeFingerprint(key, positionOffset, value);
         if (fingerprint == RowFormat.DAMAGED) {
+            // The check comes first, because damage to a row's version could hide a change.
             damaged = true;
+            return false;
+        } else if (format.decodeVersion(value) < request.getMinVersion()) {
+            return true;
+        } else if (selectedByteCount >= request.getMaxBytes()) {
             return false;
         }
         hash += RowDigester.hashFingerprint(fingerprint);

@@ -2,7 +2,9 @@ package io.shardfence.shard.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.shardfence.fakes.FakeScheduler;
+import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.wire.CutPageRequest;
 import io.shardfence.protocol.wire.MovePhase;
 import io.shardfence.protocol.wire.RowCursor;
@@ -15,6 +17,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The fake store skips every row that its marks allow it to. */
 class ChangedRowsTest {
+    private static final ByteString KEY = ByteString.copyFromUtf8("key");
+
     private final FakeScheduler scheduler = new FakeScheduler(1);
     private final ScriptedShard donor = new ScriptedShard(0, scheduler);
     private final ScriptedShard recipient = new ScriptedShard(1, scheduler);
@@ -50,6 +54,21 @@ class ChangedRowsTest {
         donor.moveAllTo(recipient, 1);
 
         assertThat(readKeys(recipient, 2, 1_000, 0)).containsExactly("staged");
+    }
+
+    @Test
+    void changedRowWhoseVersionIsDamagedIsReported() {
+        setRowVersion(donor, 2);
+        writeRow("key");
+        List<String> causes = new ArrayList<>();
+        donor.state.setDamageListener(causes::add);
+        byte[] storeKey = StoreKeys.encodeRow(0, new RowAddress(KEY, Positions.hashKey(KEY), 0));
+        byte[] stored = donor.state.store.get(storeKey).clone();
+        stored["value".length() + Integer.BYTES - 1] ^= 2;
+        donor.state.store.put(storeKey, stored);
+
+        assertThat(readKeys(donor, 2, 1_000, 0)).isEmpty();
+        assertThat(causes).hasSize(1);
     }
 
     private static void setRowVersion(ScriptedShard shard, int version) {
