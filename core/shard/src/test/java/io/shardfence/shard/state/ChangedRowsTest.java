@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.shardfence.fakes.FakeScheduler;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.wire.CutPageRequest;
+import io.shardfence.protocol.wire.Directive;
 import io.shardfence.protocol.wire.MovePhase;
 import io.shardfence.protocol.wire.RowCursor;
 import java.util.ArrayList;
@@ -59,6 +60,8 @@ class ChangedRowsTest {
     @Test
     void changedRowWhoseVersionIsDamagedIsReported() {
         setRowVersion(donor, 2);
+        donor.state.adoptChecksumMarker(
+                Directive.newBuilder().setChecksumMarker(0x1234_5678_9abc_def0L).build());
         writeRow("key");
         List<String> causes = new ArrayList<>();
         donor.state.setDamageListener(causes::add);
