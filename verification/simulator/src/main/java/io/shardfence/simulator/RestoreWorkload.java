@@ -117,7 +117,8 @@ final class RestoreWorkload implements ClusterObserver {
             int chunk = state.getSpace().getChunk(Positions.hashKey(row.getKey()));
             if (state.getOwnership().findOwnedExtent(chunk) == null) {
                 continue;
-            } else if (discards) {
+            }
+            if (discards) {
                 loadedRows.remove(row);
             } else if (chunk < state.getLoads().getProgress().getNextChunk()) {
                 hasLoadingBegun = true;
