@@ -66,7 +66,7 @@ def print_slopes(small: list[Result], large: list[Result]) -> None:
 def main() -> int:
     options = parse_options()
     signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
-    for launcher in {OWN_LAUNCHER, os.path.abspath(options.launcher)}:
+    for launcher in {OWN_LAUNCHER, options.launcher}:
         subprocess.run([launcher.absolute(), "--version"], check=True, stdout=subprocess.DEVNULL)
     driver_jar = next(find_library_directory(OWN_LAUNCHER).glob("shardfence-bench-*.jar"))
     build = Build(Path(os.path.abspath(options.launcher)), driver_jar)
