@@ -1,6 +1,10 @@
 package io.shardfence.storage.rocks;
 
 import com.sun.jna.Function;
+import com.sun.jna.Library;
+import com.sun.jna.Memory;
+import com.sun.jna.Native;
+import com.sun.jna.Pointer;
 import io.shardfence.storage.StorageException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -12,8 +16,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import org.rocksdb.Env;
 import org.rocksdb.RocksDB;
 import org.rocksdb.util.Environment;
 
@@ -22,13 +26,18 @@ import org.rocksdb.util.Environment;
  * the file there after a kill, and keeps processes from sharing the pages.
  */
 final class NativeLibrary {
-    private static @Nullable Path loadedLibrary;
+    private static final int RTLD_LAZY = 1;
+    private static final int RTLD_NOLOAD = 4;
+    /** {@code Dl_info} has four pointers, of which the first is the file name. */
+    private static final int DL_INFO_POINTER_COUNT = 4;
+
+    private static boolean loaded;
 
     private NativeLibrary() {}
 
     /** {@code fallbackDirectory} holds the cache if the user's cache directory is unusable. */
     static synchronized void load(Path fallbackDirectory) {
-        if (loadedLibrary != null) {
+        if (loaded) {
             return;
         }
         try {
@@ -42,9 +51,23 @@ final class NativeLibrary {
         }
     }
 
-    /** Returns a function that the loaded library exports. */
-    static synchronized Function findFunction(String name) {
-        return Function.getFunction(Objects.requireNonNull(loadedLibrary).toString(), name);
+    /**
+     * Returns a function of the copy of the library that RocksJava uses, whoever has loaded it. With a second copy in the process,
+     * lookups miss rows. So the dynamic linker names the file, and {@code RTLD_NOLOAD} makes any other file an error. See
+     * journal/bugs/two-copies-of-rocksdb.md.
+     */
+    static Function findFunction(String name) {
+        // A C++ object begins with the address of its vtable, which lies in the library.
+        Pointer vtable = new Pointer(Env.getDefault().getNativeHandle()).getPointer(0);
+        try (Memory info = new Memory((long) DL_INFO_POINTER_COUNT * Native.POINTER_SIZE)) {
+            if (com.sun.jna.NativeLibrary.getProcess().getFunction("dladdr").invokeInt(new Object[] {vtable, info})
+                    == 0) {
+                throw new IllegalStateException("dladdr finds no library for RocksDB's vtable at " + vtable);
+            }
+            return com.sun.jna.NativeLibrary.getInstance(
+                            info.getPointer(0).getString(0), Map.of(Library.OPTION_OPEN_FLAGS, RTLD_LAZY | RTLD_NOLOAD))
+                    .getFunction(name);
+        }
     }
 
     private static Path getUserCacheDirectory() throws IOException {
@@ -73,7 +96,7 @@ final class NativeLibrary {
             extractLibrary(resource, directory, library);
         }
         RocksDB.loadLibrary(List.of(directory.toString()));
-        loadedLibrary = library;
+        loaded = true;
     }
 
     /** The lock makes one of many starting nodes extract, and lets the next reuse a killed one's temporary file. */

@@ -12,20 +12,23 @@ import org.rocksdb.SstFileReaderIterator;
  * layout of objects, so {@code StoreFilesTest} must pass with any other.
  */
 final class RocksExtensions {
+    private static final Function SET_ALLOW_DB_GENERATED_FILES =
+            NativeLibrary.findFunction("rocksdb_ingestexternalfileoptions_set_allow_db_generated_files");
+    private static final Function NEW_TABLE_ITERATOR =
+            NativeLibrary.findFunction("_ZN7rocksdb13SstFileReader16NewTableIteratorEv");
+
     private RocksExtensions() {}
 
     /** The C API's struct has the C++ options as its first member. */
     static IngestExternalFileOptions allowStoreFiles(IngestExternalFileOptions options) {
-        NativeLibrary.findFunction("rocksdb_ingestexternalfileoptions_set_allow_db_generated_files")
-                .invokeVoid(new Object[] {new Pointer(options.getNativeHandle()), (byte) 1});
+        SET_ALLOW_DB_GENERATED_FILES.invokeVoid(new Object[] {new Pointer(options.getNativeHandle()), (byte) 1});
         return options;
     }
 
     /** Returns {@code SstFileReader::NewTableIterator()}, which has internal keys and also shows deletions and old versions. */
     static SstFileReaderIterator openTableIterator(SstFileReader reader) {
-        Function function = NativeLibrary.findFunction("_ZN7rocksdb13SstFileReader16NewTableIteratorEv");
         UniquePointer iterator = (UniquePointer)
-                function.invoke(UniquePointer.class, new Object[] {new Pointer(reader.getNativeHandle())});
+                NEW_TABLE_ITERATOR.invoke(UniquePointer.class, new Object[] {new Pointer(reader.getNativeHandle())});
         return new SstFileReaderIterator(reader, iterator.address) {};
     }
 
