@@ -49,3 +49,21 @@ So the command polls each server for reads of byte ranges, and the servers run t
 
 A backup's size says little about the store's: 0.147 against 0.26 bytes for JSON, and later layers overwrite rows. The command compresses 16 samples of the merged rows in the store's block size. A corrupt sample does not refuse the restore,
 because the other rows may be all that is left. A wrong estimate costs time only: table files never use the disk's reserve, and the job then fails with that reason.
+
+## Results
+
+One run of each size on a quiet machine of 32 cores. Release 0.6.2 was not run beside it; its figures above are earlier medians at 4,000 MiB. Every restored row was checked at 800 MiB, and none at 4,000.
+
+| Job | Rows, MiB | MiB/s | CPU-s/GiB: nodes | Command | Bytes written |
+|---|---|---|---|---|---|
+| Restore | 800 | 242 | 43 | 5.8 | 0.80 |
+| Restore | 4,000 | 534 | 30 | 1.4 | 0.80 |
+| Import, into three of the servers | 800 | 87 | 59 | 69 | 0.80 |
+| Import, into three of the servers | 4,000 | 183 | 39 | 40 | 0.80 |
+
+Between the two sizes, a restore takes 766 MiB/s at 26 CPU-s/GiB on the nodes, and an import 252 MiB/s. The targets were 1,000 MiB/s at 10 CPU-s/GiB, and 400 at 40. Only the bytes written (0.9) met theirs.
+
+The trial's 3.7 CPU-s/GiB was a wrong guide. Of the restore's 116 CPU-s, the builders took 67, the JIT compilers 20, the logic threads 11 and the transfers 12. One builder alone, on a busy machine, took 8 to 12 CPU-s/GiB, of which 2 to 2.5 read the source.
+Its profile is flat: 41% Java code, 16% decompression, and 9% in the store's compressor. The nodes' inlining limits left XXH64 with several calls for each 8 bytes. Forcing those inline took the read from about 2.4 to 2.0 CPU-s/GiB, in noisy runs.
+Not tried: decoding blocks without a `Row` object each, passing rows to the table writer in batches, and a profile of the import's command, which costs as much as its servers.
+The estimate of the size was 6% below the table file of JSON rows with 14 bytes for each row, so it now counts 20.

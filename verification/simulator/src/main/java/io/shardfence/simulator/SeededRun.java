@@ -176,7 +176,7 @@ public final class SeededRun {
         simulation.checkHistory();
     }
 
-    static boolean isRestoreSeed(long seed) {
+    public static boolean isRestoreSeed(long seed) {
         return (seed + 1) % RESTORE_SEED_INTERVAL == 0;
     }
 

@@ -35,8 +35,7 @@ final class ShardTranslator {
                 trace.getFirstBit(chunk, state.getSpace().chunkCount())));
         if (entry.hasDirective() && accepted) {
             translateDirective(state, entry.getDirective());
-        } else if (entry.hasCopy() && entry.getCopy().getCopyId() >= 0) {
-            // The segments of a load have negative ids. They are no moves, and load.pml describes them.
+        } else if (entry.hasCopy()) {
             translateCopyRequest(state, entry.getCopy(), accepted);
         }
     }

@@ -30,15 +30,23 @@ class TraceConformanceTest {
     @BeforeAll
     static void recordTraces() {
         validator = new TraceValidator();
-        traces = LongStream.rangeClosed(1, SEED_COUNT)
+        traces = listSeeds().stream()
                 .parallel()
-                .mapToObj(TraceConformanceTest::recordTrace)
+                .map(TraceConformanceTest::recordTrace)
                 .toList();
     }
 
     @AfterAll
     static void closeValidator() {
         validator.close();
+    }
+
+    /** The model has no step for a restore or an import, whose begin restarts the copies of a reshard. load.pml describes those. */
+    private static List<Long> listSeeds() {
+        return LongStream.rangeClosed(1, SEED_COUNT)
+                .filter(seed -> !SeededRun.isRestoreSeed(seed))
+                .boxed()
+                .toList();
     }
 
     private static SeededTrace recordTrace(long seed) {
@@ -75,7 +83,7 @@ class TraceConformanceTest {
     /** A drain that skips the recipient is mostly harmless in a run, but is never a step of the model. */
     @Test
     void modelRejectsFaultyCodeInRunThatBreaksNoPromise() {
-        assertThat(LongStream.rangeClosed(1, SEED_COUNT).anyMatch(seed -> {
+        assertThat(listSeeds().stream().anyMatch(seed -> {
                     SeededRun run = new SeededRun(seed, Race.ACK_BEFORE_APPLY, TraceValidator.MAX_CHUNK_COUNT);
                     TraceRecorder recorder =
                             TraceRecorder.attachTo(run.getSimulation().getCluster());
