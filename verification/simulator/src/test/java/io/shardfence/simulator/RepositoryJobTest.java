@@ -104,6 +104,26 @@ class RepositoryJobTest {
     }
 
     @Test
+    void incrementKeepsItsCutAfterBothLeadersCrash() {
+        submitBackup("base");
+        awaitEnd("base");
+        simulation.runOperations(OperationType.SET, simulation.getAllKeys().subList(0, 16));
+        simulation.runOperations(OperationType.DELETE, simulation.getAllKeys().subList(16, 32));
+        dropsCall = call -> call.getQuery().getBackup().hasUpload();
+        submitBackup(JOB);
+        waitForJob(JOB, job -> job.getStage().equals("uploading"));
+        simulation.getScheduler().runFor(1_000);
+
+        cluster.findShardLeader(0).orElseThrow().getProcess().crash();
+        crashCoordinatorLeader();
+        dropsCall = call -> false;
+
+        assertThat(awaitEnd(JOB).getResult().getBackup().getBackup()).isEqualTo("backup-00001");
+        assertThat(repository.listFullBackupIds()).containsExactly("backup-00000");
+        simulation.checkHistory();
+    }
+
+    @Test
     void failoverDuringTheCutLeavesNoHold() {
         dropsCall = call -> call.getQuery().getBackup().hasTakeCut();
         submitBackup(JOB);
@@ -258,6 +278,26 @@ class RepositoryJobTest {
         simulation.getScheduler().runFor(2 * everyMs);
         assertThat(repository.getStartedUploadCount()).isEqualTo(uploadCount);
         simulation.checkHistory();
+    }
+
+    @Test
+    void damageInAFullBackupMakesExactlyTheNextScheduledBackupFull() {
+        repository.damageFullBackup("backup-00000");
+        assertThat(sendRequest(repository.createScheduleRequest("on", 20_000)))
+                .isEqualTo(OutcomeStatus.OUTCOME_STATUS_OK);
+        simulation.getScheduler().runFor(12_000);
+        assertThat(simulation.readStatus().getBackupSchedule().getProblemsList())
+                .singleElement()
+                .asString()
+                .contains("backup-00000 is corrupt");
+        // Without a later verification, only the full backup itself can end the need for one.
+        dropsCall = call -> call.getTask().hasPlanVerify();
+        crashCoordinatorLeader();
+
+        simulation.getScheduler().runFor(45_000);
+
+        assertThat(repository.listPublishedIds()).hasSizeGreaterThan(3).startsWith("backup-00000");
+        assertThat(repository.listFullBackupIds()).containsExactly("backup-00000", "backup-00001");
     }
 
     private void submitBackup(String job) {

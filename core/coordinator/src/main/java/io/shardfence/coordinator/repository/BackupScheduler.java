@@ -9,7 +9,6 @@ import io.shardfence.protocol.wire.BackupSpec;
 import io.shardfence.protocol.wire.BeginRepositoryJobCommand;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.Job;
-import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.VerifySpec;
 import java.util.Locale;
 import java.util.Objects;
@@ -67,15 +66,14 @@ public final class BackupScheduler {
             return;
         }
         nextCheckMs = context.getNowMs() + CHECK_INTERVAL_MS;
-        Job verify = getJob(state, record.get().getVerifyJob());
-        beginBackupIfDue(record.get(), verify);
+        beginBackupIfDue(record.get());
         if (record.get().getSchedule().hasRetention()) {
-            beginCheckIfDue(record.get(), verify);
+            beginCheckIfDue(record.get());
         }
     }
 
     /** The next backup must be published before the last cut is too old, even if it takes twice as long, and meets a failover. */
-    private void beginBackupIfDue(BackupScheduleState record, Job verify) {
+    private void beginBackupIfDue(BackupScheduleState record) {
         Job last = getJob(context.state(), record.getBackupJob());
         long everyUs = 1_000 * record.getSchedule().getEveryMs();
         long dueUs = record.getCutTimeUs() + everyUs - everyUs / 4 - 2 * record.getDurationUs();
@@ -83,17 +81,15 @@ public final class BackupScheduler {
             dueUs = Math.max(dueUs, last.getEndTimeUs() + Math.min(MAX_RETRY_DELAY_US, everyUs / 10));
         }
         if (!isActive(last) && context.getNowUs() >= dueUs) {
-            // An increment on a damaged layer cannot be restored either.
-            boolean full = verify.getFailure().getStatus() == OutcomeStatus.OUTCOME_STATUS_REJECTED
-                    && (!last.hasResult() || last.getResult().getBackup().getIncremental());
             BackupSpec.Builder spec =
-                    record.getSchedule().getBackup().toBuilder().setFull(full);
+                    record.getSchedule().getBackup().toBuilder().setFull(record.getNeedsFullBackup());
             beginJob(record, BeginRepositoryJobCommand.newBuilder().setBackup(spec));
         }
     }
 
     /** As in the nightly script, only a successful verification is followed by a prune. */
-    private void beginCheckIfDue(BackupScheduleState record, Job verify) {
+    private void beginCheckIfDue(BackupScheduleState record) {
+        Job verify = getJob(context.state(), record.getVerifyJob());
         Job prune = getJob(context.state(), record.getPruneJob());
         if (isActive(verify) || isActive(prune)) {
             return;

@@ -8,6 +8,7 @@ import io.shardfence.protocol.wire.BeginRepositoryJobCommand;
 import io.shardfence.protocol.wire.CoordinatorCheckpoint;
 import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.Outcome;
+import io.shardfence.protocol.wire.OutcomeStatus;
 import java.util.Optional;
 
 /** The backup schedule, and what its jobs have achieved, from which any leader can tell which job is due. */
@@ -65,6 +66,11 @@ public final class ScheduleActions {
     }
 
     void onJobEnded(Job job) {
+        if (job.getId().equals(record.getVerifyJob())
+                && job.getFailure().getStatus() == OutcomeStatus.OUTCOME_STATUS_REJECTED) {
+            // An increment on a damaged layer cannot be restored either.
+            record = record.toBuilder().setNeedsFullBackup(true).build();
+        }
         if (!job.getId().equals(record.getBackupJob())) {
             return;
         }
@@ -72,6 +78,8 @@ public final class ScheduleActions {
                 record.toBuilder().setBackupFailure(job.getFailure().getReason());
         if (job.hasResult()) {
             updated.setCutTimeUs(job.getResult().getBackup().getTimeUs())
+                    .setNeedsFullBackup(record.getNeedsFullBackup()
+                            && job.getResult().getBackup().getIncremental())
                     .setPublishTimeUs(job.getEndTimeUs())
                     .setDurationUs(job.getEndTimeUs() - job.getBeginTimeUs());
         }

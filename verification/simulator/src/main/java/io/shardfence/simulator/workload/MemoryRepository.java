@@ -70,12 +70,17 @@ public final class MemoryRepository extends MemoryUploads {
     /** The jobs that have published or deleted a backup. */
     private final Set<String> effectiveJobs = new TreeSet<>();
 
+    private final Set<String> damagedIds = new TreeSet<>();
+
     private int startedUploadCount;
     private String expiredToken = "";
 
     private static final class Backup {
         final String job;
         final Map<Integer, Long> baseRows;
+        /** The id of the full backup that this one builds on, or its own. */
+        String fullBackupId = "";
+
         Map<Integer, Long> rows = Map.of();
         List<ShardCut> cuts = List.of();
         List<Integer> unconfirmedShards = List.of();
@@ -137,6 +142,17 @@ public final class MemoryRepository extends MemoryUploads {
         expiredToken = sessionToken;
     }
 
+    /** Fails every later verification of the full backup {@code id}, and of the increments on it. */
+    public void damageFullBackup(String id) {
+        damagedIds.add(id);
+    }
+
+    public List<String> listFullBackupIds() {
+        return backupsById.keySet().stream()
+                .filter(id -> getBackup(id).fullBackupId.equals(id))
+                .toList();
+    }
+
     public List<String> listPublishedIds() {
         return listIds(backup -> backup.isPublished);
     }
@@ -193,8 +209,19 @@ public final class MemoryRepository extends MemoryUploads {
             case PUBLISH_BACKUP -> result.getResultBuilder().setBackup(publishBackup(task.getPublishBackup()));
             case CLEAN_UP ->
                 Optional.of(task.getCleanUp()).filter(id -> !id.isEmpty()).ifPresent(this::discardBackup);
-            case PLAN_VERIFY -> result.getResultBuilder().getBackupBuilder().setBackup("newest");
-            case VERIFY_ITEM -> result.getResultBuilder().setRowCount(1);
+            case PLAN_VERIFY ->
+                result.getResultBuilder()
+                        .getBackupBuilder()
+                        .setBackup(listPublishedIds().stream()
+                                .max(String::compareTo)
+                                .orElse("none"));
+            case VERIFY_ITEM -> {
+                Backup backup = backupsById.get(task.getVerifyItem().getSpec().getBackup());
+                if (backup != null && damagedIds.contains(backup.fullBackupId)) {
+                    result.setOutcome(Outcomes.createRejected("a file of " + backup.fullBackupId + " is corrupt"));
+                }
+                result.getResultBuilder().setRowCount(1);
+            }
             case PLAN_PRUNE -> {
                 List<String> ids = listPublishedIds();
                 result.getPrunePlanBuilder()
@@ -265,6 +292,9 @@ public final class MemoryRepository extends MemoryUploads {
         }
         Map<Integer, Long> rows = new TreeMap<>();
         parts.forEach(part -> rows.putAll(mergePart(part, backup.baseRows, recorder.getKeys())));
+        backup.fullBackupId = parts.stream().anyMatch(Part::incremental)
+                ? getBackup(state.getPredecessorId()).fullBackupId
+                : id;
         backup.rows = rows;
         backup.cuts = cuts;
         backup.timeUs = state.getTimeUs();
@@ -290,6 +320,7 @@ public final class MemoryRepository extends MemoryUploads {
         return BackupSummary.newBuilder()
                 .setBackup(id)
                 .setTimeUs(backup.timeUs)
+                .setIncremental(!backup.fullBackupId.equals(id))
                 .addAllUnconfirmedShards(backup.unconfirmedShards);
     }
 
