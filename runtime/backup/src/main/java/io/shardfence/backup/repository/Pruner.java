@@ -4,12 +4,14 @@ import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.backup.Failures;
 import io.shardfence.protocol.wire.BackupManifest;
 import io.shardfence.protocol.wire.BlobReference;
+import io.shardfence.protocol.wire.PartSummary;
 import io.shardfence.protocol.wire.PinSummary;
 import io.shardfence.protocol.wire.PrunePlan;
 import io.shardfence.protocol.wire.PruneSpec;
 import io.shardfence.protocol.wire.PruneSummary;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -213,11 +215,7 @@ public final class Pruner {
         }
         Predicate<BlobReference> isUnshared =
                 layer -> !prunedDataIds.stream().allMatch(dataIds -> dataIds.contains(Catalog.getBackupId(layer)));
-        // `verify --new` keeps the records of the newest backup current, but not those of an older full one.
-        if (!kept.isEmpty()
-                && areVerified(kept.get(kept.size() - 1).getLayersList().stream()
-                        .filter(isUnshared)
-                        .toList())) {
+        if (hasVerifiedBackup(kept, isUnshared)) {
             return;
         }
         Map<BlobReference, Optional<String>> damageByLayer = new HashMap<>();
@@ -241,10 +239,29 @@ public final class Pruner {
                 + String.join("; ", damages) + "; run `shardfence backup --full`");
     }
 
-    private boolean areVerified(List<BlobReference> layers) throws IOException, InterruptedException {
-        return new VerificationRecords(repository)
-                .listUnverified(FileCheck.listParts(repository, layers))
-                .isEmpty();
+    /**
+     * Returns whether some manifest has records for all its {@code isRelevant} layers. It begins with the newest, because {@code verify
+     * --new} keeps only the records of recent backups current. A schedule may have published others since that verification.
+     */
+    private boolean hasVerifiedBackup(List<BackupManifest> manifests, Predicate<BlobReference> isRelevant)
+            throws IOException, InterruptedException {
+        VerificationRecords records = new VerificationRecords(repository);
+        Set<BlobReference> verifiedLayers = new HashSet<>();
+        Set<BlobReference> unverifiedLayers = new HashSet<>();
+        for (int index = manifests.size() - 1; index >= 0; index--) {
+            List<BlobReference> layers =
+                    manifests.get(index).getLayersList().stream().filter(isRelevant).toList();
+            for (BlobReference layer : layers) {
+                if (!verifiedLayers.contains(layer) && Collections.disjoint(unverifiedLayers, layers)) {
+                    List<PartSummary> parts = FileCheck.listParts(repository, List.of(layer));
+                    (records.listUnverified(parts).isEmpty() ? verifiedLayers : unverifiedLayers).add(layer);
+                }
+            }
+            if (verifiedLayers.containsAll(layers)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private Optional<String> findDamage(BlobReference layer) throws IOException, InterruptedException {

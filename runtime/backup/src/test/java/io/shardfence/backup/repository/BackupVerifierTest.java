@@ -3,15 +3,18 @@ package io.shardfence.backup.repository;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shardfence.backup.store.ObjectStore;
 import io.shardfence.protocol.wire.PrunePlan;
 import io.shardfence.protocol.wire.PruneSpec;
 import io.shardfence.protocol.wire.VerifyItem;
 import io.shardfence.protocol.wire.VerifySpec;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -86,6 +89,28 @@ class BackupVerifierTest {
 
         assertThatThrownBy(() -> backups.catalog.pruneBackups(1, List.of()))
                 .hasMessageContaining("no backup to keep is intact");
+    }
+
+    @Test
+    void pruneReadsNoRowsIfABackupWasPublishedAfterTheVerifiedOne() throws Exception {
+        String prunedId = backups.addBackup(true);
+        backups.addBackup(true);
+        verifyNew(backups.addBackup(true), 0);
+        backups.addBackup(false);
+        List<String> readFiles = new CopyOnWriteArrayList<>();
+        ObjectStore store = ObjectStore.open(ModelBackups.createAccess(directory));
+        ObjectStore recordingStore = (ObjectStore) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (proxy, method, arguments) -> {
+                    if (method.getName().equals("readRange")) {
+                        readFiles.add((String) arguments[0]);
+                    }
+                    return method.invoke(store, arguments);
+                });
+
+        Catalog catalog = new ModelBackups(recordingStore, directory).catalog;
+
+        assertThat(catalog.pruneBackups(3, List.of()).getDeletedList()).containsExactly(prunedId);
+        assertThat(readFiles).isNotEmpty().noneMatch(file -> file.contains("rows-"));
     }
 
     @Test
