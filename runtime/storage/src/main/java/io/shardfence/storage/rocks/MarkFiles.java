@@ -74,6 +74,16 @@ final class MarkFiles {
         }
     }
 
+    /** Closing the store discards a queued {@link #saveChanges}. A lost mark only makes the next backup read more files. */
+    void saveChangesAtClose() {
+        try {
+            saveChanges();
+        } catch (IOException e) {
+            LoggerFactory.getLogger(RocksStateStore.class)
+                    .warn("cannot save the marks in {}, so the next backup reads more table files", directory, e);
+        }
+    }
+
     /** Any thread may call it. Returns 0 unless a marked range encloses {@code range}. */
     long findMark(KeyRange range, int minVersion) {
         return marksByRange.entrySet().stream()

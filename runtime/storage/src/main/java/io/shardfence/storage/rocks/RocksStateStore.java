@@ -364,6 +364,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     public void close() {
         if (database.rocks.isOwningHandle()) {
             threads.close(() -> database.rocks.cancelAllBackgroundWork(false));
+            database.marks.saveChangesAtClose();
             checkpoints.closeDatabases();
             views.releaseAllSnapshots();
             tableFiles.close();

@@ -63,6 +63,19 @@ class SkippedTablesTest {
         assertThat(visitedRowCount).isOne();
     }
 
+    @Test
+    void closeSavesAMarkWhoseSaveHasNotRun() {
+        StateDatabase database = driver.store.getDatabase();
+        version++;
+        database.marks.updateMarks(RANGE, marks -> marks.addMark(version, database.tableNumbers.getHighestNumber()));
+        writeRow(7);
+
+        restartStore();
+
+        assertChanges(version);
+        assertThat(visitedRowCount).isOne();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void laterFileWithThePropertiesOfAnEarlierOneIsRead(boolean restarts) {
