@@ -13,6 +13,8 @@ import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.TakeCut;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
@@ -36,6 +38,9 @@ final class CutRounds {
     private final long deadlineMs;
     private final Consumer<Result> callback;
     private final ByteBuffer cutIndexes;
+    /** Only a leader reports a dispute, and the last reply before the timeout may be a follower's. */
+    private final Map<Integer, ResultCode> disputesByShard = new TreeMap<>();
+
     private Runnable onRoundEnd = () -> {};
     private int pendingCount;
     private boolean unchanged = true;
@@ -133,13 +138,17 @@ final class CutRounds {
         int server = namedLeader != 0 ? namedLeader : replicas.get(retryCount % replicas.size());
         scope.sendCall(server, call, LEADER_TIMEOUT_MS + request.getMaxPauseMs(), reply -> {
             ResultCode code = reply == null ? ResultCode.RESULT_CODE_UNAVAILABLE : reply.getCode();
+            if (code == ResultCode.RESULT_CODE_REPLICAS_DIFFER || code == ResultCode.RESULT_CODE_COMPARING_REPLICAS) {
+                disputesByShard.put(shard, code);
+            }
             if (reply != null && code == ResultCode.RESULT_CODE_OK) {
+                disputesByShard.remove(shard);
                 onReply.accept(reply.getBackup());
                 endCall();
             } else if (code == ResultCode.RESULT_CODE_RESTORE_FENCE) {
                 finishAttempt(Outcomes.createRejected(Restores.UNFINISHED_REASON));
             } else if (scope.getContext().getNowMs() >= deadlineMs) {
-                finishAttempt(Outcomes.createRetryable("shard " + shard + " " + describeRefusal(code)));
+                finishAttempt(Outcomes.createRetryable("shard " + shard + " " + describeRefusal(shard)));
             } else {
                 int nextLeader = reply == null || namedLeader != 0 ? 0 : reply.getLeaderNode();
                 scope.scheduleAction(
@@ -149,10 +158,9 @@ final class CutRounds {
         });
     }
 
-    private static String describeRefusal(ResultCode code) {
-        return code == ResultCode.RESULT_CODE_REPLICAS_DIFFER || code == ResultCode.RESULT_CODE_COMPARING_REPLICAS
-                ? Disputes.describeRefusal(code)
-                : "has no leader that takes its cut";
+    private String describeRefusal(int shard) {
+        ResultCode dispute = disputesByShard.get(shard);
+        return dispute != null ? Disputes.describeRefusal(dispute) : "has no leader that takes its cut";
     }
 
     private void finishAttempt(Outcome outcome) {
