@@ -368,8 +368,10 @@ class RepositoryBackupTest {
         unblockUploads();
         SOURCE.runJson(0, "job", "resume", job);
 
-        assertThat(awaitBackup(job)).isNotEqualTo(lostId);
+        String id = awaitBackup(job);
+        assertThat(id).isNotEqualTo(lostId);
         assertThat(exportRows()).isEqualTo(rows);
+        assertThat(repository.resolve("data").toFile().list()).containsExactly(id);
         assertThat(repository.resolve("pending")).isEmptyDirectory();
     }
 

@@ -249,8 +249,9 @@ public final class Pruner {
         Set<BlobReference> verifiedLayers = new HashSet<>();
         Set<BlobReference> unverifiedLayers = new HashSet<>();
         for (int index = manifests.size() - 1; index >= 0; index--) {
-            List<BlobReference> layers =
-                    manifests.get(index).getLayersList().stream().filter(isRelevant).toList();
+            List<BlobReference> layers = manifests.get(index).getLayersList().stream()
+                    .filter(isRelevant)
+                    .toList();
             for (BlobReference layer : layers) {
                 if (!verifiedLayers.contains(layer) && Collections.disjoint(unverifiedLayers, layers)) {
                     List<PartSummary> parts = FileCheck.listParts(repository, List.of(layer));

@@ -123,6 +123,22 @@ class BackupStepsTest {
     }
 
     @Test
+    void pruneBetweenAnyTwoStepsKeepsTheFilesOfAnIncrementAndItsBase() throws Exception {
+        finishBackup(uploadRows(prepareBackup(), false, "base"));
+        PreparedBackup prepared = prepareBackup();
+        assertThat(prepared.getBaseRowVersion()).isPositive();
+        backups.catalog.pruneBackups(1, List.of());
+        BackupState state = uploadRows(prepared, false, "increment").build();
+        backups.catalog.pruneBackups(1, List.of());
+        steps.assembleBackup(state);
+        backups.catalog.pruneBackups(1, List.of());
+        steps.publishBackup(state.getBackupId());
+
+        assertThat(backups.catalog.pruneBackups(1, List.of()).getKeptList()).containsExactly(state.getBackupId());
+        backups.expectRows(state.getBackupId(), List.of("base", "increment"));
+    }
+
+    @Test
     void unconfirmedShardIsReportedUntilAFullBackup() throws Exception {
         assertThat(finishBackup(uploadRows(prepareBackup(), true, "first")).getUnconfirmedShardsList())
                 .containsExactly(0);

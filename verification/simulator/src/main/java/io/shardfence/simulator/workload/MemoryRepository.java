@@ -292,9 +292,8 @@ public final class MemoryRepository extends MemoryUploads {
         }
         Map<Integer, Long> rows = new TreeMap<>();
         parts.forEach(part -> rows.putAll(mergePart(part, backup.baseRows, recorder.getKeys())));
-        backup.fullBackupId = parts.stream().anyMatch(Part::incremental)
-                ? getBackup(state.getPredecessorId()).fullBackupId
-                : id;
+        backup.fullBackupId =
+                parts.stream().anyMatch(Part::incremental) ? getBackup(state.getPredecessorId()).fullBackupId : id;
         backup.rows = rows;
         backup.cuts = cuts;
         backup.timeUs = state.getTimeUs();
