@@ -16,6 +16,7 @@ public final class FakeLogStore implements LogStore {
     private final List<Runnable> waitingCallbacks = new ArrayList<>();
     private boolean syncRunning;
     private int erasureCount;
+    private int secondSyncRequestCount;
 
     /** Recovers from {@code disk}, whose previous process must have crashed. */
     public FakeLogStore(FakeDisk disk, FakeProcess process) {
@@ -104,6 +105,16 @@ public final class FakeLogStore implements LogStore {
     @Override
     public long findLastExcessIndex(int group, long byteCount) {
         return image.findLastExcessIndex(group, byteCount);
+    }
+
+    /** The fake disk damages no synced entry, so this only counts the call. */
+    @Override
+    public void requestSecondSync() {
+        secondSyncRequestCount++;
+    }
+
+    public int getSecondSyncRequestCount() {
+        return secondSyncRequestCount;
     }
 
     @Override

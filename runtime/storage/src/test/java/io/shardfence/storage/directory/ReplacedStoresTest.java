@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplacedStoresTest {
     private static final int MANIFEST_BLOCK_BYTES = 32 << 10;
@@ -64,11 +65,16 @@ class ReplacedStoresTest {
         }
     }
 
-    @Test
-    void recordsBehindDamageInTheLogAreRead() throws IOException {
-        // The slots' copies of the last page would repair the damage.
-        SegmentFiles.convertToRelease062(path.resolve("log"));
-        Files.write(listFiles("log", ".synced").get(0), new byte[0]);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recordsBehindDamageInTheLogAreRead(boolean hasSlots) throws IOException {
+        // A copy of the last page would repair the damage.
+        if (hasSlots) {
+            SegmentFiles.eraseSlots(listFiles("log", ".log").get(0));
+        } else {
+            SegmentFiles.convertToRelease062(path.resolve("log"));
+            Files.write(listFiles("log", ".synced").get(0), new byte[0]);
+        }
         Path segment = listFiles("log", ".log").get(0);
         flipBit(segment, Files.readString(segment, ISO_8859_1).indexOf("value 0"));
 

@@ -342,7 +342,9 @@ class RocksStateStoreTest {
             driver.loadRows(0, 500);
             KeyRange rows = StoreDriver.createRange(0, 0, 500);
             long tableId = driver.transferRows(rows, 1);
-            try (StoreSnapshot unused = driver.store.openSnapshot(rows)) {
+            // A snapshot of the overwritten rows would preserve them after 200 ms, under keys above the ingested file.
+            // The compaction of level 0 would then include that file.
+            try (StoreSnapshot unused = driver.store.openSnapshot(StoreDriver.createRange(2, 0, 500))) {
                 driver.store.ingestTable(tableId, null, succeeded -> {});
                 driver.loadRows(0, 500);
             }

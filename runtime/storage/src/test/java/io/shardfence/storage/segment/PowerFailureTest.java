@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -32,8 +33,16 @@ class PowerFailureTest {
     private Path directory;
 
     @ParameterizedTest
-    @CsvSource({"1, 3000", "2, 10000", "3, 1000000"})
-    void acknowledgedWritesSurviveTheLossOfEveryPageBeingWritten(long seed, int segmentBytes) throws IOException {
+    @CsvSource({
+        "1, 3000, false",
+        "2, 10000, false",
+        "3, 1000000, false",
+        "4, 3000, true",
+        "5, 10000, true",
+        "6, 1000000, true"
+    })
+    void acknowledgedWritesSurviveTheLossOfEveryPageBeingWritten(
+            long seed, int segmentBytes, boolean interruptsLaterWrites) throws IOException {
         Random random = new Random(seed);
         List<LogModel> allowedStates = new ArrayList<>(List.of(LogModel.EMPTY));
         for (int crash = 0; crash < CRASH_COUNT; crash++) {
@@ -55,7 +64,15 @@ class PowerFailureTest {
                 oldFiles = readFiles();
                 allowedStates = performCommit(store, model, random);
             }
-            writeFiles(interruptCommit(oldFiles, random));
+            if (interruptsLaterWrites && random.nextInt(3) == 0) {
+                writeFiles(interruptSecondSlotWrite(random));
+                allowedStates = allowedStates.subList(0, 1);
+            } else {
+                writeFiles(interruptCommit(oldFiles, random));
+            }
+            while (interruptsLaterWrites && random.nextBoolean()) {
+                writeFiles(interruptRecovery(random));
+            }
         }
     }
 
@@ -97,6 +114,33 @@ class PowerFailureTest {
         SegmentFiles.revertSlotWrittenAfterSync(lastSegment, files.get(lastSegment), oldBytes);
         destroyChangedPages(files.get(lastSegment), oldBytes, random);
         return files;
+    }
+
+    /** Destroys the slot that the last commit wrote after its sync. */
+    private Map<Path, byte[]> interruptSecondSlotWrite(Random random) throws IOException {
+        Map<Path, byte[]> files = readFiles();
+        Path segment = findNewestSegment(files);
+        byte[] bytesWithoutSlot = files.get(segment).clone();
+        SegmentFiles.revertSlotWrittenAfterSync(segment, bytesWithoutSlot, new byte[0]);
+        destroyChangedPages(files.get(segment), bytesWithoutSlot, random);
+        return files;
+    }
+
+    /** Runs a recovery, destroys the pages that it changes, and may revert its truncation. */
+    private Map<Path, byte[]> interruptRecovery(Random random) throws IOException {
+        Map<Path, byte[]> files = readFiles();
+        Path segment = findNewestSegment(files);
+        byte[] oldBytes = files.get(segment);
+        LogRecovery.recoverIndex(directory);
+        byte[] newBytes = Files.readAllBytes(segment);
+        destroyChangedPages(newBytes, oldBytes, random);
+        System.arraycopy(newBytes, 0, oldBytes, 0, newBytes.length);
+        files.put(segment, random.nextBoolean() ? newBytes : oldBytes);
+        return files;
+    }
+
+    private static Path findNewestSegment(Map<Path, byte[]> files) {
+        return Collections.max(listPaths(files, ".log"));
     }
 
     private static void destroyChangedPages(byte[] bytes, byte[] oldBytes, Random random) {

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -28,6 +29,10 @@ public final class SegmentFiles {
             Files.delete(segment.path);
         }
         writeMarkerOfRelease062(newest.getPathWithoutSlots(), endOffset);
+    }
+
+    public static void eraseSlots(Path segmentPath) throws IOException {
+        Files.write(segmentPath, new byte[CommitSlot.HEADER_BYTES], StandardOpenOption.WRITE);
     }
 
     static void writeMarkerOfRelease062(Path segmentPath, int endOffset) throws IOException {
