@@ -83,6 +83,10 @@ final class NewestSegment {
         if (segment.hasSlots()) {
             truncateFile();
         } else {
+            // On a full disk the copy needs their space.
+            for (Path freeFile : SegmentWriter.listFreeFiles(directory)) {
+                Files.delete(freeFile);
+            }
             convertFile();
             DurableFiles.syncDirectory(directory);
         }

@@ -6,7 +6,6 @@ import io.shardfence.storage.StorageException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -14,6 +13,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The file operations of the group-commit thread. Writes overwrite existing blocks wherever possible, in recycled files
@@ -53,12 +53,17 @@ final class SegmentWriter implements AutoCloseable {
     SegmentWriter(Path directory, Segment newest) throws IOException {
         this.directory = directory;
         syncMarker = new SyncMarker(directory);
-        try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory, "*" + FREE_SUFFIX)) {
-            paths.forEach(freeFiles::add);
-        }
+        freeFiles.addAll(listFreeFiles(directory));
         openSegment(newest, newest.byteCount);
         freeSlotIndex = newest.recoveredFreeSlotIndex;
         newest.readRange(CommitSlot.getPageOffset(newest.byteCount), lastPage).clear();
+    }
+
+    /** Returns the files that wait to be recycled. They hold no needed record. */
+    static List<Path> listFreeFiles(Path directory) throws IOException {
+        try (Stream<Path> paths = Files.list(directory)) {
+            return paths.filter(path -> path.toString().endsWith(FREE_SUFFIX)).toList();
+        }
     }
 
     /** Every record below this location can be read from its file. */

@@ -233,6 +233,22 @@ class SegmentedLogStoreTest {
         assertThat(getSyncMarker()).isEmptyFile();
     }
 
+    @Test
+    void conversionDeletesTheFreeFilesBeforeItWritesAndKeepsTheEntriesIfItFails() throws IOException {
+        writeEntries(LARGE_SEGMENT_BYTES, 5);
+        SegmentFiles.convertToRelease062(directory);
+        Path freeFile = Files.createFile(directory.resolve("00000000-0000000000000000.log.free"));
+        Path blockedCopy = Files.createDirectory(directory.resolve("converted.tmp"));
+
+        assertThatThrownBy(() -> openStore(LARGE_SEGMENT_BYTES)).hasMessageContaining("cannot open the log");
+
+        assertThat(freeFile).doesNotExist();
+        Files.delete(blockedCopy);
+        try (SegmentedLogStore store = openStore(LARGE_SEGMENT_BYTES)) {
+            assertThat(store.recover().get(0).terms()).hasSize(5);
+        }
+    }
+
     /** The larger commit extends the file, whose new size the crash loses. */
     @ParameterizedTest
     @ValueSource(ints = {500, 500_000})
