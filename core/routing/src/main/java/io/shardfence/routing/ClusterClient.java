@@ -261,7 +261,7 @@ public final class ClusterClient implements Endpoint {
 
     /** The reply has the estimate as its {@code row_count}. */
     public void estimateRowCount(long timeoutMs, Consumer<QueryResult> callback) {
-        RowCountEstimate.estimateRowCount(queries, getTopology(), timeoutMs, callback);
+        new RowCountEstimate(env.scheduler(), queries, topology, timeoutMs, callback).sendQueries();
     }
 
     public ScanCursors getScanCursors() {
