@@ -228,6 +228,7 @@ final class CopySender {
 
     /** Returns false if a write of {@code key} must wait for the copy to catch up. It never waits for a faulty recipient. */
     boolean admitWrite(ByteString key, int byteCount) {
+        writeCredit.recordWriteSize(byteCount);
         int costBytes = getWriteCost(key, byteCount);
         if (awaitsTakeoverCursor) {
             return server.getNowMs() >= recipientGraceEndMs;

@@ -17,6 +17,8 @@ final class WriteCredit {
     private long balanceBytes;
     /** The cost of the writes that exceeded the balance. Only half of each credit repays it, so that smaller writes go on. */
     private long debtBytes;
+    /** The size of the one write that may exceed the balance. Only a transaction can be much larger than a value. */
+    private int maxWriteBytes = Limits.MAX_VALUE_BYTES;
 
     WriteCredit(long initialBytes) {
         this.initialBytes = initialBytes;
@@ -34,7 +36,12 @@ final class WriteCredit {
 
     /** Returns whether writes that could not be delayed have made the backlog too large for a freeze. */
     boolean isOverdrawn() {
-        return balanceBytes - debtBytes < -initialBytes - Limits.MAX_VALUE_BYTES;
+        return balanceBytes - debtBytes < -initialBytes - maxWriteBytes;
+    }
+
+    /** Keeps one write of {@code byteCount} bytes from overdrawing the credit, or a stream of them would prevent every freeze. */
+    void recordWriteSize(int byteCount) {
+        maxWriteBytes = Math.max(maxWriteBytes, byteCount);
     }
 
     void chargeWrite(int byteCount) {
