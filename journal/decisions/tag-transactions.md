@@ -59,7 +59,7 @@ Extrapolating from a scanned range of positions was rejected, because one large 
 The Java checker judges one key at a time. It now also requires two keys that are only written together to be equal in every atomic read, snapshot and backup. It turns the increment that returned n into a `SET` of n that replaces n - 1,
 and gives the unknown increments the missing values. The Python checker has its own versions of both.
 
-The new workload failed seed 42 at once, in the simulator's search for leaked rows. The extra key was in a scrub's cursor, which holds a key only when a step ends inside a tag. No simulated tag had had two rows before. The search now allows that one record.
+The new workload failed seed 42 at once, in the simulator's search for leaked rows. The extra key was in a scrub's cursor, which holds a key only when a step ends inside a tag. No simulated tag had had two rows before. The search now ignores that field of a stored checkpoint.
 
 ## Speed
 

@@ -1,8 +1,10 @@
 package io.shardfence.simulator;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
+import io.shardfence.protocol.wire.ShardCheckpoint;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.shard.ShardView;
@@ -88,12 +90,7 @@ public final class Quiescence {
             }
             rowCount += KeySpace.countRows(view.state());
         }
-        // A scrub that has paused within a tag keeps the next key in its cursor.
-        long cursorCount = node.getShardViews().stream()
-                .filter(view -> KeySpace.containsKey(view.state().getScrub().toByteArray()))
-                .count();
         long storedCount = countStoredKeys(node)
-                - cursorCount
                 - node.getShardViews().stream()
                         .mapToLong(view -> view.state().countDeleteRecordsBlocking())
                         .sum();
@@ -125,9 +122,24 @@ public final class Quiescence {
     private static long countStoredKeys(SimulatedNode node) {
         long[] count = {0};
         node.getStateStore().scan(new byte[0], KEY_LIMIT, (key, value) -> {
-            count[0] += KeySpace.containsKey(key) || KeySpace.containsKey(value) ? 1 : 0;
+            count[0] += KeySpace.containsKey(key) || containsKeyOutsideScrub(value) ? 1 : 0;
             return true;
         });
         return count[0];
+    }
+
+    /** A scrub that has paused within a tag keeps the next key in its shard's checkpoint, which is stored later than it changes. */
+    private static boolean containsKeyOutsideScrub(byte[] value) {
+        if (!KeySpace.containsKey(value)) {
+            return false;
+        }
+        try {
+            return KeySpace.containsKey(ShardCheckpoint.parseFrom(value).toBuilder()
+                    .clearScrub()
+                    .build()
+                    .toByteArray());
+        } catch (InvalidProtocolBufferException e) {
+            return true;
+        }
     }
 }

@@ -42,8 +42,9 @@ class LargeTransactionMoveTest {
         for (int tag = 0; tag < tagCount; tag++) {
             String prefix = "{" + tag + "}";
             repeatTransaction(new TagTransaction(IntStream.range(0, KEY_COUNT)
-                    .mapToObj(index -> Steps.beginStep(OPERATION_KIND_SET, ByteString.copyFromUtf8(prefix + index), VALUE)
-                            .build())
+                    .mapToObj(
+                            index -> Steps.beginStep(OPERATION_KIND_SET, ByteString.copyFromUtf8(prefix + index), VALUE)
+                                    .build())
                     .toList()));
         }
         simulation.waitUntil("the tags are written", () -> appliedCount >= tagCount);
@@ -62,9 +63,14 @@ class LargeTransactionMoveTest {
 
     private void repeatTransaction(TagTransaction transaction) {
         client.client()
-                .execute(transaction.getKind(), transaction.getFirstKey(), transaction.encodeValue(), TIMEOUT_MS, result -> {
-                    appliedCount += result.isFailure() ? 0 : 1;
-                    simulation.getScheduler().schedule(WRITE_INTERVAL_MS, () -> repeatTransaction(transaction));
-                });
+                .execute(
+                        transaction.getKind(),
+                        transaction.getFirstKey(),
+                        transaction.encodeValue(),
+                        TIMEOUT_MS,
+                        result -> {
+                            appliedCount += result.isFailure() ? 0 : 1;
+                            simulation.getScheduler().schedule(WRITE_INTERVAL_MS, () -> repeatTransaction(transaction));
+                        });
     }
 }
