@@ -1,5 +1,6 @@
 package io.shardfence.shard;
 
+import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.ShardInfo;
@@ -65,10 +66,17 @@ final class WitnessCandidates {
         return List.copyOf(candidates);
     }
 
-    /** A shard stops without one replica and both witnesses, so they must not share a domain whose loss it survives otherwise. */
+    /**
+     * A shard stops without one replica and both witnesses, so they must not share a domain whose loss it survives otherwise. During
+     * a move {@code replicas} has old and new members, any three of which may be the voters, so those outside the domain are counted.
+     */
     private static boolean createsCriticalDomain(
             List<NodeInfo> replicas, NodeInfo first, NodeInfo second, Function<NodeInfo, String> getDomain) {
-        return getDomain.apply(first).equals(getDomain.apply(second)) && countInDomain(replicas, first, getDomain) == 1;
+        if (!getDomain.apply(first).equals(getDomain.apply(second))) {
+            return false;
+        }
+        long insideCount = countInDomain(replicas, first, getDomain);
+        return insideCount > 0 && replicas.size() - insideCount >= Groups.getQuorumSize(REPLICA_COUNT);
     }
 
     private static long countInDomain(List<NodeInfo> nodes, NodeInfo node, Function<NodeInfo, String> getDomain) {

@@ -23,6 +23,22 @@ class WitnessCandidatesTest {
     }
 
     @Test
+    void takesOneServerOfAZoneWhileAReplicaMovesWithinIt() {
+        Topology.Builder topology = createTopology("abcaaa", 4, 2, 3);
+        topology.getShardsBuilder(0).addReplicas(1);
+
+        assertThat(listCandidates(topology)).hasSize(1);
+    }
+
+    @Test
+    void keepsTheCandidatesOfASingleZoneWhileAReplicaMoves() {
+        Topology.Builder topology = createTopology("aaaaaa", 4, 2, 3);
+        topology.getShardsBuilder(0).addReplicas(1);
+
+        assertThat(listCandidates(topology)).containsExactlyInAnyOrder(5, 6);
+    }
+
+    @Test
     void omitsLeavingServersAndRanksThoseInMaintenanceLast() {
         Topology.Builder topology = createTopology("aaaaaaa", 1, 2, 3);
         topology.getNodesBuilder(3).setLeaving(true);
