@@ -6,6 +6,7 @@ import io.shardfence.coordinator.context.Proposer;
 import io.shardfence.coordinator.context.ServerStates;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.CoordinatorAction;
+import io.shardfence.protocol.wire.GroupHealth;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.ShardInfo;
@@ -137,6 +138,13 @@ public final class TopologyDriver {
                 ? context.replica().hasTargetMembers()
                 : servers.needsReplacement(node.getId())
                         && topology.getShardsList().stream()
-                                .noneMatch(shard -> shard.getReplicasList().contains(node.getId()));
+                                .noneMatch(shard -> shard.getReplicasList().contains(node.getId())
+                                        || isCommitWitness(shard, node));
+    }
+
+    /** A removed server may be shut down at once, but beside a dead replica the shard needs an old witness to replace it. */
+    private boolean isCommitWitness(ShardInfo shard, NodeInfo node) {
+        GroupHealth health = context.liveness().findGroupHealth(shard.getId());
+        return health != null && health.getCommitWitnessesList().contains(node.getId());
     }
 }
