@@ -46,7 +46,7 @@ The model found the last row, in code that was written before it. The others wer
 
 ## Costs
 
-- A shard stops if a replica and both witnesses fail within 3 s, where it went on before. That is three of its five machines, and is inherent: the remaining two cannot tell anyone else. `recover --trust-disks` ends it.
+- A shard stops if a replica is down and both witnesses fail within 3 to 5 s, where it went on before. That is three of its five machines, and is inherent: the remaining two cannot tell anyone else. `recover --trust-disks` ends it.
 - A commit or read waits for the third replica, for up to 2 ms, before it asks the witnesses. Asking at once would add four messages and two syncs to almost every commit.
 - At first the leader also waited those 2 ms for a voter that it knew to be dead. That made each failover 4 ms longer, which `FullSizeScenariosTest` showed.
 - Volumes that are put back without markers and without `restore --volumes --unmarked` are a loss of acknowledged writes, and a witness may now report it. Such a shard waits for that command. `VolumeRestoreRun` acts as that operator.

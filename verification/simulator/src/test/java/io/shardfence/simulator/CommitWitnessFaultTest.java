@@ -3,9 +3,9 @@ package io.shardfence.simulator;
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardfence.checker.OperationType;
 import io.shardfence.client.DataResult;
 import io.shardfence.fakes.Commands;
-import io.shardfence.checker.OperationType;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.RuleSet;
@@ -67,7 +67,8 @@ class CommitWitnessFaultTest {
         simulation = new Simulation(seed, ClusterShape.createStopped(serverCount, 1, 4, 1, 4), RuleSet.PRODUCTION, 8);
         cluster = simulation.getCluster();
         simulation.startCluster();
-        simulation.waitUntil("the shard has commit witnesses", () -> listWitnesses().size() == 2);
+        simulation.waitUntil(
+                "the shard has commit witnesses", () -> listWitnesses().size() == 2);
         requireService();
     }
 

@@ -261,6 +261,7 @@ final class VolumeRestoreRun {
         scheduler.runFor(10_000);
         floors = promisedFloors;
         restartClient();
+        List<Integer> snapshotOrder = nodes.stream().map(SimulatedNode::getId).toList();
         List<AdminReply> stopReplies = new ArrayList<>();
         client.client()
                 .sendAdminRequest(
@@ -282,7 +283,7 @@ final class VolumeRestoreRun {
             scheduler.repeat(
                     1_000,
                     () -> nodes.stream()
-                            .filter(VolumeRestoreRun::reportsLostEntries)
+                            .filter(node -> reportsLostEntries(node, snapshotOrder, topology))
                             .forEach(node -> node.getProcess().defer(node.getRaftHost()::trustDisks)));
         }
         BooleanSupplier hasResumed =
@@ -292,11 +293,10 @@ final class VolumeRestoreRun {
                 () -> hasResumed.getAsBoolean()
                         || (procedure == Procedure.UNMARKED
                                 && nodes.stream().allMatch(SimulatedNode::isRunning)
-                                && nodes.stream().anyMatch(VolumeRestoreRun::reportsLostEntries)));
+                                && nodes.stream().anyMatch(node -> reportsLostEntries(node, snapshotOrder, topology))));
         boolean awaitsRestore = !hasResumed.getAsBoolean();
-        if (!awaitsRestore) {
-            assertThat(stopReplies.get(0).getCommand().getOutcome().getStatus()).isEqualTo(OUTCOME_STATUS_OK);
-        }
+        assertThat(stopReplies)
+                .allMatch(reply -> reply.getCommand().getOutcome().getStatus() == OUTCOME_STATUS_OK);
         if (procedure == Procedure.UNMARKED) {
             client.process().crash();
             assertThat(Operators.runCommand(simulation, Commands.createVolumeRestore("restore", true), TIMEOUT_MS)
@@ -311,11 +311,26 @@ final class VolumeRestoreRun {
         }
     }
 
-    private static boolean reportsLostEntries(SimulatedNode node) {
+    /** A report that {@code snapshotOrder} does not explain gets no command, so its shard fails the run by waiting. */
+    private static boolean reportsLostEntries(SimulatedNode node, List<Integer> snapshotOrder, Topology topology) {
         return node.isRunning()
                 && node.getRaftHost().getWaitingReplicas().stream()
-                        .anyMatch(waiting ->
-                                waiting.getUnreachedWitnessIndex() > 0 && waiting.getMissingNodesCount() == 0);
+                        .filter(waiting ->
+                                waiting.getUnreachedWitnessIndex() > 0 && waiting.getMissingNodesCount() == 0)
+                        .anyMatch(waiting -> hasLaterWitnessVolume(waiting.getGroup(), snapshotOrder, topology));
+    }
+
+    /**
+     * A witness's position is on two of three replicas. All logs can lack it only if the volumes of those two precede that of a
+     * server without a replica.
+     */
+    private static boolean hasLaterWitnessVolume(int shard, List<Integer> snapshotOrder, Topology topology) {
+        List<Integer> replicas = topology.getShards(shard).getReplicasList();
+        int secondReplicaIndex =
+                replicas.stream().map(snapshotOrder::indexOf).sorted().toList().get(1);
+        return topology.getNodesList().stream()
+                .filter(node -> node.getRole() == NodeRole.NODE_ROLE_SERVER && !replicas.contains(node.getId()))
+                .anyMatch(node -> snapshotOrder.indexOf(node.getId()) > secondReplicaIndex);
     }
 
     /** The job may have committed before the snapshots. */

@@ -138,8 +138,8 @@ public final class TopologyDriver {
                 ? context.replica().hasTargetMembers()
                 : servers.needsReplacement(node.getId())
                         && topology.getShardsList().stream()
-                                .noneMatch(shard -> shard.getReplicasList().contains(node.getId())
-                                        || isCommitWitness(shard, node));
+                                .noneMatch(shard ->
+                                        shard.getReplicasList().contains(node.getId()) || isCommitWitness(shard, node));
     }
 
     /** A removed server may be shut down at once, but beside a dead replica the shard needs an old witness to replace it. */
