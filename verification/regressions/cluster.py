@@ -32,7 +32,7 @@ class Cluster:
     def __init__(self, launcher: Path, scratch_directory: Path) -> None:
         self.cli = Cli(launcher)
         self.scratch_directory = scratch_directory
-        self.directory = scratch_directory / "cluster"
+        self.directory = scratch_directory.resolve() / "cluster"
         self.file_path = self.directory / "cluster.yaml"
         os.environ["SHARDFENCE_CLUSTER"] = str(self.file_path)
 
@@ -70,9 +70,10 @@ class Cluster:
             return subprocess.Popen([*map(str, command), *options], stdout=log, stderr=log)
 
     def find_pid(self, name: str) -> int | None:
+        """Matches the cluster file too, because other clusters on this machine have the same node names."""
         for path in Path("/proc").glob("[0-9]*"):
             with suppress(OSError):
-                if f"\0--node\0{name}\0".encode() in (path / "cmdline").read_bytes():
+                if f"\0--node\0{name}\0--cluster\0{self.file_path}\0".encode() in (path / "cmdline").read_bytes():
                     return int(path.name)
         return None
 

@@ -88,14 +88,23 @@ class LearnerComparisonTest extends WrongRowScenario {
     }
 
     @Test
+    void equalReplicaMovesWhileAnotherVoterIsDown() {
+        startWithEqualReplicasAndACrashedVoter();
+
+        removeServer(goodReplicas.get(1));
+        waitUntilReplaced(goodReplicas.subList(1, 2));
+
+        assertThat(readSpareCount()).isZero();
+        goodReplicas.get(0).start();
+        waitForSpare();
+        assertThat(getReplicas())
+                .hasSize(3)
+                .allSatisfy(node -> assertThat(readRows(node, 0)).isEqualTo(readRows(source, 0)));
+    }
+
+    @Test
     void equalReplicaMovesWhileAnotherVoterIsDownAndAWholePassFollows() {
-        startWithMissingRow(1);
-        simulation.runOperations(OperationType.SET, simulation.getAllKeys());
-        simulation.requireOutcome(
-                Commands.createMaintenance(
-                        "reboot", goodReplicas.get(0).getInfo().getName(), 3_600_000),
-                OUTCOME_STATUS_OK);
-        goodReplicas.get(0).getProcess().crash();
+        startWithEqualReplicasAndACrashedVoter();
         // A requested pass takes the place of the comparison of two replicas.
         simulation.requireOutcome(
                 Command.newBuilder()
@@ -178,6 +187,16 @@ class LearnerComparisonTest extends WrongRowScenario {
 
     private void waitForSpare() {
         simulation.waitWhile(() -> Optional.of("shard 0 has no spare replica").filter(problem -> readSpareCount() < 1));
+    }
+
+    private void startWithEqualReplicasAndACrashedVoter() {
+        startWithMissingRow(1);
+        simulation.runOperations(OperationType.SET, simulation.getAllKeys());
+        simulation.requireOutcome(
+                Commands.createMaintenance(
+                        "reboot", goodReplicas.get(0).getInfo().getName(), 3_600_000),
+                OUTCOME_STATUS_OK);
+        goodReplicas.get(0).getProcess().crash();
     }
 
     private void startWithMissingRow(long seed) {

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 
 class MoveSchedulingTest {
     private static final long CHUNK_BYTES = 64 << 20;
+    private static final long SMALL_CHUNK_BYTES = 2 << 20;
 
     @Test
     void everyDonorAndRecipientHasWorkAndEachDonorGivesOneRun() {
@@ -37,6 +38,25 @@ class MoveSchedulingTest {
                     .summaryStatistics();
             assertThat(chunks.getMax() - chunks.getMin() + 1).isEqualTo(chunks.getCount());
         }
+    }
+
+    @Test
+    void eachPairMovesOneRunOfSmallChunks() {
+        CoordinatorCluster cluster = createStalledCluster(
+                Specs.createSpec(24, 900, 600, 600, 600, 0, 200, 200, 200).setMaxConcurrentMoves(32),
+                3300,
+                SMALL_CHUNK_BYTES);
+        cluster.releaseInitialHold();
+        cluster.scheduler.runFor(1_000);
+
+        List<CopyRecord> copies = cluster.getView().getCopies();
+        assertThat(copies).hasSize(32).extracting(CopyRecord::getDonor).containsOnly(0, 1, 2, 3);
+        assertThat(copies).extracting(CopyRecord::getRecipient).containsOnly(4, 5, 6, 7);
+        assertThat(countRuns(copies))
+                .isEqualTo(copies.stream()
+                        .map(copy -> List.of(copy.getDonor(), copy.getRecipient()))
+                        .distinct()
+                        .count());
     }
 
     @Test
@@ -120,9 +140,14 @@ class MoveSchedulingTest {
     }
 
     private static CoordinatorCluster createStalledCluster(ClusterSpec.Builder spec, int fullChunkCount) {
+        return createStalledCluster(spec, fullChunkCount, CHUNK_BYTES);
+    }
+
+    private static CoordinatorCluster createStalledCluster(
+            ClusterSpec.Builder spec, int fullChunkCount, long chunkBytes) {
         CoordinatorCluster cluster = new CoordinatorCluster(spec);
         cluster.shards.catchesUp = false;
-        IntStream.range(0, fullChunkCount).forEach(chunk -> cluster.shards.bytesByChunk.put(chunk, CHUNK_BYTES));
+        IntStream.range(0, fullChunkCount).forEach(chunk -> cluster.shards.bytesByChunk.put(chunk, chunkBytes));
         cluster.scheduler.runFor(1_000);
         return cluster;
     }
