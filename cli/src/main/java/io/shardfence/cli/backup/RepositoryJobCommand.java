@@ -87,7 +87,9 @@ abstract class RepositoryJobCommand extends CliCommand {
         }
         try (AdminClient admin = connected.withTimeout(timeout)) {
             JobLauncher launcher = new JobLauncher(admin, clusterFile, timeout);
-            Optional<String> obstacle = launcher.findObstacle(repository);
+            // Only the coordinators know whether the job of a given id has been aborted, or has already run.
+            Optional<String> obstacle = launcher.findObstacle(repository)
+                    .or(() -> id == null ? launcher.findContactFailure() : Optional.empty());
             if (obstacle.isPresent()) {
                 return reportFallback(obstacle.get());
             }

@@ -27,6 +27,11 @@ public record JobLauncher(AdminClient admin, ClusterFile clusterFile, Duration t
         if (!clusterFile.clusterId().equals(repository.getClusterId())) {
             return Optional.of("the repository is that of cluster " + repository.getClusterId());
         }
+        return clusterFile.findRepositoryRefusal(access.getLocation(), access.getS3Endpoint());
+    }
+
+    /** Returns why the coordinators cannot be reached within {@link #CONTACT_TIMEOUT}, if they cannot. */
+    public Optional<String> findContactFailure() {
         try {
             admin.withTimeout(timeout.compareTo(CONTACT_TIMEOUT) < 0 ? timeout : CONTACT_TIMEOUT)
                     .getBriefStatus();
@@ -34,7 +39,7 @@ public record JobLauncher(AdminClient admin, ClusterFile clusterFile, Duration t
             return Optional.of(
                     "the coordinators do not answer: " + e.getOutcome().getReason());
         }
-        return clusterFile.findRepositoryRefusal(access.getLocation(), access.getS3Endpoint());
+        return Optional.empty();
     }
 
     /** {@code command} has an id and a spec. If that id names a job already, it only hands the secrets over. */
