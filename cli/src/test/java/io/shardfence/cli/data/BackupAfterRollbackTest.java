@@ -11,9 +11,7 @@ import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.api.local.LocalCluster;
 import io.shardfence.api.local.LocalClusterOptions;
 import io.shardfence.backup.job.SnapshotRestore;
-import io.shardfence.backup.repository.Repository;
 import io.shardfence.cli.fixture.TestCluster;
-import io.shardfence.protocol.wire.RepositoryAccess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -292,11 +290,6 @@ class BackupAfterRollbackTest {
 
     private String getRepositoryPath() {
         return directory.resolve("repository").toString();
-    }
-
-    private Repository openRepository() throws IOException {
-        return Repository.open(
-                RepositoryAccess.newBuilder().setLocation(getRepositoryPath()).build());
     }
 
     private Path findRowFile(String backupId) throws IOException {

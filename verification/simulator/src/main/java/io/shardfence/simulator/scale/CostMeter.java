@@ -7,7 +7,6 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +18,7 @@ final class CostMeter {
 
     private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     private final SimulatedCluster cluster;
-    private final Map<FakeProcess, Counters> countersByProcess = new IdentityHashMap<>();
+    private final IdentityHashMap<FakeProcess, Counters> countersByProcess = new IdentityHashMap<>();
     /** By node id, minus 1. */
     private List<Counters> coordinators = List.of();
 
