@@ -24,6 +24,7 @@ That comparison reported each of five mutations: a stale, a lost, a revived and 
 | 2 MB, every 3 s, `--keep 12` | A reshard with 3 step-downs, SIGKILL of a server and a coordinator, an empty disk, SIGKILL of all nodes | 28 backup ids. The 16 kept backups, and one after each fault, were right. |
 | The same with `--keep 4` and a manual full backup: `python3 -m regressions scheduled-backups` | The same | Passed. The first backup's files were pruned. |
 | 40 MB in table files, every 3 s, no retention | 3 reshards, each with a step-down, an empty disk, SIGKILL of a server and a coordinator | All 15 backups were right, 14 of them incremental. |
+| The same rows, every 1 s | 2 reshards at 1 MiB/s, each with a step-down, SIGKILL of a server and a coordinator | All 51 backups were right, 49 of them incremental. The reshards committed after 20 and 16 s, so the holds did not starve them. |
 
 On one server, a corrupt full backup failed `verify --new` and blocked the prune, a barred id was refused, and both commands worked locally once the cluster was down.
 

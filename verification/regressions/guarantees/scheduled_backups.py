@@ -117,7 +117,8 @@ def reshard_with_step_downs(cluster: Cluster) -> None:
     cluster.require_command("reshard --id reshard --range 0%..50% --to 2,3")
     for _ in range(3):
         cluster.require_command("step-down")
-    wait_until(lambda: not cluster.is_job_running("reshard"), "the end of the reshard")
+    # The hold of each cut shows the job as paused.
+    wait_until(lambda: cluster.send_request("/v1/jobs/reshard")["state"] not in ("running", "paused"), "the reshard")
     job = cluster.send_request("/v1/jobs/reshard")
     check_promise(job["state"] == "committed", f"the reshard did not commit between the cuts: {job}")
 
