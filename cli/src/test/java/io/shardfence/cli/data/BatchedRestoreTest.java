@@ -5,14 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.api.local.LocalClusterOptions;
+import io.shardfence.cli.fixture.Cli;
+import io.shardfence.cli.fixture.FaultyDisk;
 import io.shardfence.cli.fixture.TestCluster;
 import io.shardfence.client.DataResult;
 import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.RowList;
 import java.nio.file.Path;
 import java.util.Map;
+import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,6 +53,40 @@ class BatchedRestoreTest {
                     .as("a batch of release 0.6.2")
                     .isEqualTo(DataResult.Status.INVALID);
         }
+        assertThat(TestRows.readRows(target)).isEqualTo(rows);
+    }
+
+    /** The first job cannot end, because the server's large syncs hang. The second one replaces it while every sync takes 500 ms. */
+    @Test
+    void killedRestoreResumesOnAServerThatCannotKeepUp(@TempDir Path directory) throws Exception {
+        Map<String, String> rows = TestRows.createIncompressibleRows(3_000);
+        TestRows.writeRows(source, rows);
+        source.runJson(0, "backup", "--output", directory.toString());
+        FaultyDisk disk = new FaultyDisk(target);
+        target.killNode("server-1");
+        disk.startNodes().expectExitCode(0);
+        disk.hangLargeSyncs();
+        Process restore = new ProcessBuilder(
+                        Cli.writeExecutable(target.getDirectory().resolve("bin"))
+                                .toString(),
+                        "restore",
+                        directory.toString(),
+                        "--cluster",
+                        target.getLocalCluster().getClusterFilePath().toString())
+                .start();
+        try {
+            TestCluster.waitUntil(
+                    "a table file is written",
+                    () -> FileUtils.listFiles(target.getDataDirectory("server-1").resolve("state").toFile(), null, true).stream().anyMatch(file -> file.length() > FaultyDisk.MAX_SYNCED_FILE_BYTES));
+        } finally {
+            restore.destroyForcibly().waitFor();
+        }
+        assertThat(Restores.isUnfinished(target.getAdmin().getStatus().getRestore()))
+                .isTrue();
+        disk.slowSyncs();
+
+        target.runJson(0, "restore", directory.toString());
+
         assertThat(TestRows.readRows(target)).isEqualTo(rows);
     }
 

@@ -1,8 +1,11 @@
 package io.shardfence.cli.data;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.shardfence.api.data.ShardfenceClient;
+import io.shardfence.api.data.Watch;
 import io.shardfence.api.local.LocalClusterOptions;
 import io.shardfence.cli.fixture.TestCluster;
 import java.io.IOException;
@@ -55,13 +58,18 @@ class ImportJobTest {
     }
 
     @Test
-    void mergesIntoChunksThatHaveManyRows() throws IOException {
+    void mergesIntoChunksThatHaveManyRowsAndFailsTheirWatches() throws IOException {
         Map<String, String> existingRows = new TreeMap<>();
         IntStream.range(4_500, 5_500).forEach(index -> existingRows.put("key" + index, "existing".repeat(200)));
         TestRows.writeRows(cluster, existingRows);
 
-        cluster.runJson(
+        // A merge keeps the storage id of its chunks, so only the count of the load's changes can fail this watch.
+        try (ShardfenceClient client = TestRows.connectClient(cluster)) {
+            Watch watch = client.watch("key4500".getBytes(UTF_8)).join();
+            cluster.runJson(
                 0, "import", "--overwrite", writeFile("first", ROWS), writeFile("second", Map.of("key2", "repeated")));
+            assertThat(client.setIfUnchanged(watch, "stale".getBytes(UTF_8)).join()).isFalse();
+        }
 
         Map<String, String> expectedRows = new TreeMap<>(existingRows);
         expectedRows.putAll(ROWS);
