@@ -2,16 +2,23 @@ package io.shardfence.cli.data;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.api.data.Watch;
 import io.shardfence.api.local.LocalClusterOptions;
+import io.shardfence.backup.job.FileImport;
+import io.shardfence.backup.job.LoadJobs;
 import io.shardfence.cli.fixture.TestCluster;
+import io.shardfence.config.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -76,6 +83,30 @@ class ImportJobTest {
         expectedRows.put("key2", "repeated");
         assertThat(countImportJobs()).isEqualTo(1);
         assertThat(TestRows.readRows(cluster)).isEqualTo(expectedRows);
+    }
+
+    @Test
+    void waitsForTheJobOfAKilledImport() throws Exception {
+        List<String> killedJobIds = new ArrayList<>();
+        LoadJobs killedJobs = new LoadJobs(cluster.getAdmin(), Duration.ofMinutes(2), job -> {
+            killedJobIds.add(job.getId());
+            throw new InterruptedException();
+        });
+        ClusterFile clusterFile = cluster.getLocalCluster().getClusterFile();
+        Path rows = Path.of(writeFile("rows", ROWS));
+        assertThatThrownBy(() -> new FileImport(killedJobs, true, directory, notice -> {}).importFiles(clusterFile, List.of(rows)))
+                .isInstanceOf(InterruptedException.class);
+        Map<String, String> newerRows = new TreeMap<>(ROWS);
+        newerRows.replaceAll((key, value) -> "newer" + value);
+
+        new FileImport(RestoreSources.createJobs(cluster), true, directory, notice -> {
+                    assertThat(notice).startsWith("waiting for the end of job " + killedJobIds.get(0));
+                    cluster.runJson(0, "abort", killedJobIds.get(0));
+                })
+                .importFiles(clusterFile, List.of(Path.of(writeFile("newer", newerRows))));
+
+        assertThat(cluster.getAdmin().getStatus().getActiveJobsList()).isEmpty();
+        assertThat(TestRows.readRows(cluster)).isEqualTo(newerRows);
     }
 
     @Test

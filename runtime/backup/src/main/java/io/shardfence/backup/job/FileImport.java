@@ -16,6 +16,7 @@ import io.shardfence.config.ClusterFile;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.wire.BackupManifest;
 import io.shardfence.protocol.wire.BeginRepositoryJobCommand;
+import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.JobResult;
 import io.shardfence.protocol.wire.LoadSpec;
 import io.shardfence.protocol.wire.OutcomeStatus;
@@ -39,6 +40,7 @@ public record FileImport(LoadJobs jobs, boolean overwrite, Path temporaryDirecto
     private static final long MIN_JOB_INPUT_BYTES = 16 << 20;
 
     private static final long MAX_SORT_HEAP_BYTES = 1 << 30;
+    private static final long POLL_INTERVAL_MS = 500;
 
     /** {@code rowCount} and {@code byteCount} are those of the input. */
     public record Result(long rowCount, long byteCount, long skippedCount) {}
@@ -53,7 +55,8 @@ public record FileImport(LoadJobs jobs, boolean overwrite, Path temporaryDirecto
                 }
                 files.add(new RowFile(path));
             }
-            Optional<Result> loaded = isWorthAJob(files) ? loadTables(clusterFile, files) : Optional.empty();
+            long inputBytes = files.stream().mapToLong(RowFile::getByteCount).sum();
+            Optional<Result> loaded = inputBytes >= MIN_JOB_INPUT_BYTES && prepareJob(inputBytes) ? loadTables(clusterFile, files) : Optional.empty();
             return loaded.isPresent() ? loaded.get() : writeRows(clusterFile, files);
         } finally {
             for (RowFile file : files) {
@@ -62,18 +65,35 @@ public record FileImport(LoadJobs jobs, boolean overwrite, Path temporaryDirecto
         }
     }
 
-    /** A job pauses all chunk moves, and is much faster only where the chunks have few rows. Ordinary writes need no coordinator. */
-    private boolean isWorthAJob(List<RowFile> files) {
-        long inputBytes = files.stream().mapToLong(RowFile::getByteCount).sum();
+    /**
+     * Returns whether to use a job, which pauses all chunk moves, and is much faster only where the chunks have few rows. Ordinary writes
+     * need no coordinator.
+     */
+    private boolean prepareJob(long inputBytes) throws InterruptedException {
+        List<Job> activeJobs;
         try {
-            return inputBytes >= MIN_JOB_INPUT_BYTES
-                    && jobs.admin().getShards().getShardsList().stream()
-                                    .mapToLong(ShardSummary::getByteCount)
-                                    .sum()
-                            <= inputBytes;
+            activeJobs = jobs.admin().getStatus().getActiveJobsList();
         } catch (AdminException e) {
             reportFallback(e);
             return false;
+        }
+        awaitImports(activeJobs);
+        return jobs.admin().getShards().getShardsList().stream()
+                        .mapToLong(ShardSummary::getByteCount)
+                        .sum()
+                <= inputBytes;
+    }
+
+    /** The job of a killed command still commits the rows that the servers have read, which would replace those of this import. */
+    private void awaitImports(List<Job> activeJobs) throws InterruptedException {
+        for (Job job : activeJobs) {
+            if (job.getKind().equals("import")) {
+                notices.accept("waiting for the end of job " + job.getId()
+                        + ", an earlier import; if its command was killed, `abort " + job.getId() + "` ends it now");
+                while (!jobs.admin().getJob(job.getId()).hasEndTimeUs()) {
+                    Thread.sleep(POLL_INTERVAL_MS);
+                }
+            }
         }
     }
 
