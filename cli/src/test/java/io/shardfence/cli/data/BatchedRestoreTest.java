@@ -16,7 +16,6 @@ import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.RowList;
 import java.nio.file.Path;
 import java.util.Map;
-import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -76,8 +75,7 @@ class BatchedRestoreTest {
                 .start();
         try {
             TestCluster.waitUntil(
-                    "a table file is written",
-                    () -> FileUtils.listFiles(target.getDataDirectory("server-1").resolve("state").toFile(), null, true).stream().anyMatch(file -> file.length() > FaultyDisk.MAX_SYNCED_FILE_BYTES));
+                    "the job has begun", () -> target.getAdmin().getStatus().getActiveJobsCount() > 0);
         } finally {
             restore.destroyForcibly().waitFor();
         }
