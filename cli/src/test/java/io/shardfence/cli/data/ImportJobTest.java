@@ -74,8 +74,13 @@ class ImportJobTest {
         try (ShardfenceClient client = TestRows.connectClient(cluster)) {
             Watch watch = client.watch("key4500".getBytes(UTF_8)).join();
             cluster.runJson(
-                0, "import", "--overwrite", writeFile("first", ROWS), writeFile("second", Map.of("key2", "repeated")));
-            assertThat(client.setIfUnchanged(watch, "stale".getBytes(UTF_8)).join()).isFalse();
+                    0,
+                    "import",
+                    "--overwrite",
+                    writeFile("first", ROWS),
+                    writeFile("second", Map.of("key2", "repeated")));
+            assertThat(client.setIfUnchanged(watch, "stale".getBytes(UTF_8)).join())
+                    .isFalse();
         }
 
         Map<String, String> expectedRows = new TreeMap<>(existingRows);
@@ -94,7 +99,8 @@ class ImportJobTest {
         });
         ClusterFile clusterFile = cluster.getLocalCluster().getClusterFile();
         Path rows = Path.of(writeFile("rows", ROWS));
-        assertThatThrownBy(() -> new FileImport(killedJobs, true, directory, notice -> {}).importFiles(clusterFile, List.of(rows)))
+        assertThatThrownBy(() -> new FileImport(killedJobs, true, directory, notice -> {})
+                        .importFiles(clusterFile, List.of(rows)))
                 .isInstanceOf(InterruptedException.class);
         Map<String, String> newerRows = new TreeMap<>(ROWS);
         newerRows.replaceAll((key, value) -> "newer" + value);

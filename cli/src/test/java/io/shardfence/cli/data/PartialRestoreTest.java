@@ -87,7 +87,9 @@ class PartialRestoreTest {
         try (ShardfenceClient client = TestRows.connectClient(cluster)) {
             for (String key : ROWS.keySet()) {
                 try {
-                    servedRows.put(key, new String(client.get(key.getBytes(UTF_8)).join().orElseThrow(), UTF_8));
+                    servedRows.put(
+                            key,
+                            new String(client.get(key.getBytes(UTF_8)).join().orElseThrow(), UTF_8));
                 } catch (CompletionException e) {
                     assertThat(e).hasMessageContaining(Restores.UNFINISHED_REASON);
                 }

@@ -56,7 +56,9 @@ public record FileImport(LoadJobs jobs, boolean overwrite, Path temporaryDirecto
                 files.add(new RowFile(path));
             }
             long inputBytes = files.stream().mapToLong(RowFile::getByteCount).sum();
-            Optional<Result> loaded = inputBytes >= MIN_JOB_INPUT_BYTES && prepareJob(inputBytes) ? loadTables(clusterFile, files) : Optional.empty();
+            Optional<Result> loaded = inputBytes >= MIN_JOB_INPUT_BYTES && prepareJob(inputBytes)
+                    ? loadTables(clusterFile, files)
+                    : Optional.empty();
             return loaded.isPresent() ? loaded.get() : writeRows(clusterFile, files);
         } finally {
             for (RowFile file : files) {
