@@ -24,7 +24,8 @@ as each begins. It also splits every chunk, and ends with a kill of all three se
 | Build | Result |
 |---|---|
 | 5144551e | Passed: 1,034 transfers and 6 refused ones, 11,156 increments and 50 unknown ones, 1,735 swaps, 1,184 reads of all balances, 82 paged reads of 2,500 rows |
-| The same, but a retry of an applied transaction runs again | Failed: two swaps returned the same value |
+| 5144551e, but a retry of an applied transaction runs again | Failed: two swaps returned the same value |
+| 89cd702b, with the fixes | Passed: 634 transfers, 6,481 increments and 17 unknown ones, 1,118 swaps, 602 reads of all balances, 73 paged reads |
 
 An unknown increment can hide a repeated one, so the transfers and swaps are the stricter checks. Not run on real processes: the Java client, `RANGE` under memory pressure, and reads during a restore.
 
@@ -46,3 +47,5 @@ The comparison is with c4d7cc2f. A verdict without a run comes from reading the 
 | `S3BackupTest` | Runs with three kinds of bucket | Stricter; the first is the old test |
 | `PinnedRowsTest` | `readPage` has lost its version argument, which was 0 | Same assertions, and the request's default is 0 |
 | `RowFormatTest` | `decodeVersion` takes a `ByteBuffer` | Same assertions |
+
+After the fixes, `TransactionTest`, `CopySenderTest`, the three new simulator tests and the seeds 37 to 48 passed. The other files of this table passed in the full run of `scripts/test` on 5144551e.
