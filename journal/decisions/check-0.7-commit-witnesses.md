@@ -52,3 +52,8 @@ A report with copies is never batched, so the tests that gate a move on its repo
 | `NetworkFaults` | As strict for topologies. A fault that drops one message type now drops single reports or batches, never both, so a total loss of reports is left to the scripted tests and the link faults. |
 | `FakeShards`, `ScriptedServer` | Fixtures; no assertion changed. |
 | `ParallelSnapshotsTest` | New in this release. Its keys changed after a failure, because one page alone exceeded the timeout on its links. Links and timeout are unchanged. Accepted on the author's trace, which was not repeated. |
+
+## Random seeds
+
+The 46th new seed from 9300000 failed for a reason that involves neither part: [a hold kept a shard forming](../bugs/paused-forming-shard.md).
+With that fix, the 120 seeds from 9300000 passed.

@@ -36,6 +36,13 @@ class SeedsTest {
                 .isEmpty();
     }
 
+    /** See journal/bugs/paused-forming-shard.md. */
+    @Test
+    void holdDoesNotKeepAShardForming() {
+        assertThat(new SeededRun(9_300_045, RuleSet.PRODUCTION).run().describeFailure())
+                .isEmpty();
+    }
+
     /** The seeds are fixed, so that a commit's result repeats. New seeds run in campaigns. */
     @Test
     void seedsAbove32BitsPass() {

@@ -10,6 +10,7 @@ import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.PlannedReplicaMove;
 import io.shardfence.protocol.wire.ReplicaState;
 import io.shardfence.protocol.wire.ShardInfo;
+import io.shardfence.protocol.wire.ShardStatus;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -36,7 +37,7 @@ public record ReplicaMoveSupervisor(LeaderContext context, ServerStates servers)
             return Optional.empty();
         }
         boolean cancels = verdict == Verdict.CANCEL
-                || (verdict == Verdict.PAUSE && (beginsPause ? hasReceivedNothing(shard) : shard.getCancelsChange()));
+                || (verdict == Verdict.PAUSE && (beginsPause ? prefersCancellation(shard) : shard.getCancelsChange()));
         // The reports of the members may be outdated. Only a logged pause proves that no replaced voter has left.
         if (cancels && hasLoggedPause(shard)) {
             return Optional.of(cancelChange(shard));
@@ -58,6 +59,11 @@ public record ReplicaMoveSupervisor(LeaderContext context, ServerStates servers)
         }
         // A cancelled change that needs no promotion ends soon.
         return isRepair(shard) && !(Topologies.listReplacedReplicas(shard).isEmpty() && areAllTargetsVoters(shard));
+    }
+
+    /** A forming shard has no rows to lose, and serves nothing until its change has ended, so a pause would prolong an outage. */
+    private boolean prefersCancellation(ShardInfo shard) {
+        return shard.getStatus() == ShardStatus.SHARD_STATUS_FORMING || hasReceivedNothing(shard);
     }
 
     private boolean hasLoggedPause(ShardInfo shard) {
