@@ -24,10 +24,14 @@ Figures are of 0.5.0, unless they name another version.
 | RESP | A half-close behind a fast backlog [once undid](bugs/half-close-proofs.md) a later write in 2 of 24 trials. One cause is fixed, but 180 later trials did not show the loss even without that fix. Pipelined writers of shared keys reach about 0.2 of the throughput of private keys. |
 | RESP | Hundreds of clients that each stall after 3 MiB block a router's large values for over a minute. `MGET` replies that together exceed the memory for connections end one after another. One connection's `RANGE`, `SCAN` and `DBSIZE` run one at a time. |
 | RESP | A value that `GETDEL` or `SET GET` returned stays in the shard's write records until that router's next write to the shard. |
-| Commit witnesses | `status` and `health` do not warn of a shard without witnesses, and `node remove` does not wait for a witness's replacement. Their cost was measured only in the simulator. |
+| Commit witnesses | `status` and `health` do not warn of a shard without witnesses. An upgraded shard has none before its first leader. Their cost was measured only in the simulator. |
 | Backup | Every 32nd backup is full and blocks increments, and layers are not merged, so at 100 TB a schedule misses a recovery point of 5 minutes. `recover --coordinators` loses the schedule. Each scheduled job stays in `jobs` and the audit log. |
 | Backup | One server checks the existence of every file for each backup. A verification on the servers is not paced. The cut of a job has run with at most 24 shards. |
 | Loads | `import` and `restore DIR` need their command until the end. The pin of a restore whose command was closed stays. Each segment of an import fails its shard's open watches. |
+| Loads | After SIGKILL of `import --overwrite`, its job [still writes](bugs/killed-import-overwrites.md) the rows that the servers have read, which can replace a later write or small import of those keys. |
+| Backup | By reading, a schedule does not detect a server that sees a later copy of the repository, and `--keep-within` alone keeps no earlier backup after a longer gap. |
+| Repair | In the simulator, a rebuild that is far slower than its shard's writes [starts over for ever](decisions/check-0.7-moves.md). Above a mean of 12 copysets a server, a repair copies up to 1.5 times the lost replicas. |
+| Upgrades | The first start after 0.6.2 needs up to 32 MiB for a copy of the newest log segment, and its warning understates that. |
 | Volumes | Seen once under overload: reads were `UNAVAILABLE` [just after](decisions/check-0.7-volumes.md#unexplained) `restore --volumes` had exited 0. A power cut a second after a restore that one node missed needs the command again. |
 | Coordinators | A shard without a leader blocks `recover --coordinators`. A server that misses two recoveries must be emptied. Empty coordinators lose settings, outcomes, the audit log and known repositories. |
 | Coordinators | After a power cut, one broken link between two of three coordinators, or between two servers that share half of the witness shards, keeps the whole cluster from serving. If half of the witness shards are lost for good, no stop is OK. |
@@ -98,6 +102,9 @@ Stops among 400 processes took about 1 s, against 0.2 s before nodes were verifi
 
 - The tests of seven faults of 0.3.0 do not build on it, so [their inputs](decisions/faults-of-0.3.md) were given to its processes instead.
 - The model has no exports by followers. The seeded runs never make a fetch leave a busy source; only a unit test does.
+- `TraceConformanceTest` leaves out restore seeds, because the model of moves has no step for a load. No trace is checked against `load.pml`.
+- The black-box scenario `overload` has not run since routers slow their clients, and it now also passes if the load generator is too slow.
+- No test rolls a real cluster back between a backup's preparation and its cut. Restores were not tried with TLS or with faults of S3.
 - The whole of `.ci/run` was not run on 2 cores.
 - No test bounds write p99 for link and disk together. The delivery of `--latency-budget` is tested only against fake shards.
 - The cost of splits to writes and routing was not measured. The backup routes were not tried with credentials, nor the exit code 75 of `backup --output`.
