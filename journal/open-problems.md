@@ -105,6 +105,7 @@ Stops among 400 processes took about 1 s, against 0.2 s before nodes were verifi
 - `TraceConformanceTest` leaves out restore seeds, because the model of moves has no step for a load. No trace is checked against `load.pml`.
 - The black-box scenario `overload` has not run since routers slow their clients, and it now also passes if the load generator is too slow.
 - No test rolls a real cluster back between a backup's preparation and its cut. Restores were not tried with TLS or with faults of S3.
+- No test changes the throttle of a job that data directory 5, 6 or 7 began. The test of the peers of added shards covers only the placement without copysets.
 - The whole of `.ci/run` was not run on 2 cores.
 - No test bounds write p99 for link and disk together. The delivery of `--latency-budget` is tested only against fake shards.
 - The cost of splits to writes and routing was not measured. The backup routes were not tried with credentials, nor the exit code 75 of `backup --output`.

@@ -12,11 +12,14 @@ import io.shardfence.cli.fixture.Cli;
 import io.shardfence.cli.fixture.TestCluster;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.NodeEntry;
+import io.shardfence.protocol.wire.Job;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -90,12 +93,17 @@ class UpgradeTest {
     @ValueSource(strings = {"format-5-moves.zip", "format-6-moves.zip", "format-7-moves.zip"})
     void aClusterKilledWithMovesInFlightKeepsEveryRowAndGoesOnMoving(String archiveName) throws IOException {
         ClusterFile file = ReleasedCluster.extractFiles(archiveName, directory);
+        Instant upgradeTime = Instant.now();
         LocalCluster cluster = LocalCluster.startCluster(directory, LocalClusterOptions.DEFAULT);
         try (AdminClient admin = AdminClient.connect(file.path())) {
             checkRows(file.path(), "rows.tsv");
-            assertThat(runCli("jobs", "unfinished")).doesNotContain("unfinished: committed");
-            runCli("job", "throttle", "unfinished", "--rate", "unlimited");
+            // The throttled job needs about ten more seconds, so on a slow machine it has committed by now.
+            assertThat(admin.getJob("unfinished").getBytesPerSecond()).isEqualTo(100 << 10);
             waitUntil("the reshard commits", () -> runCli("jobs", "unfinished").contains("unfinished: committed"));
+            Job job = admin.getJob("unfinished");
+            assertThat(Instant.EPOCH.plus(job.getEndTimeUs(), ChronoUnit.MICROS))
+                    .as("the commit, which the throttle delays")
+                    .isAfter(upgradeTime.plusSeconds(5));
             runCli("step-down");
             runCli("reshard", "--range", "25%..75%", "--to", "0", "--wait");
             runCli("scrub", "start");
