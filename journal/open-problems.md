@@ -89,6 +89,8 @@ Since 0.5.0, the fixes have [cost](../docs/benchmarks.md#one-build-against-anoth
 Since 0.6.2, the safety fixes have [cost](decisions/cost-of-explicit-history.md) a quarter of the moves of tiny chunks, 49% more CPU time for moves of JSON rows, and 21% for imports.
 Stops among 400 processes took about 1 s, against 0.2 s before nodes were verified, on another saturated machine. On one machine the two builds took 1.75 and 0.99 s, once each. The cause is unknown.
 
+With 700 MiB of rows, a full backup takes about 40% more CPU time than in 0.6.2, and a repair 80% ([figures](../docs/benchmarks.md#jobs)). No job was shown to meet its targets for rate, CPU time or latency.
+
 ## Not built
 
 - A server's logic uses one core, and `runtime/server` still depends on `verification/fakes`.

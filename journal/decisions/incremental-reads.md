@@ -55,6 +55,9 @@ the bytes of the blocks that the thread has read. A fixed readahead of 512 KiB f
 
 The first version tested a row's version before its checksum, to save time. A simulated bit flip in the version then hid a change, which only the second replica noticed. Every scanned row is now checked.
 
+With 700 MiB on six servers, a backup after 2% read at most 0.02 bytes for each byte, against 0.9 to 1.1 in 0.6.2, and took 1.1 to 1.6 s against 2.7 to 3.6. In such a store the changes have not yet been compacted into
+the last level, so an older one will read more. The changes of this page were not timed one by one.
+
 ## What is lost
 
 An incremental backup no longer reads old rows, so it no longer finds damage in them. The scrub does.
