@@ -108,6 +108,8 @@ With 700 MiB of rows, a full backup takes about 40% more CPU time than in 0.6.2,
 - The black-box scenario `overload` has not run since routers slow their clients, and it now also passes if the load generator is too slow.
 - No test rolls a real cluster back between a backup's preparation and its cut. Restores were not tried with TLS or with faults of S3.
 - No test changes the throttle of a job that data directory 5, 6 or 7 began. The test of the peers of added shards covers only the placement without copysets.
+- The simulator's `TransactionWorkload` records a write whose previous value was lost as `UNKNOWN`, where it recorded a definite outcome, so the loss of that write can pass.
+- The simulator no longer sends writes with the token of a superseded restore, and takes a restore's loaded rows from the shards' state, not from acknowledgements.
 - The whole of `.ci/run` was not run on 2 cores.
 - No test bounds write p99 for link and disk together. The delivery of `--latency-budget` is tested only against fake shards.
 - The cost of splits to writes and routing was not measured. The backup routes were not tried with credentials, nor the exit code 75 of `backup --output`.
