@@ -30,7 +30,7 @@ import io.shardfence.server.node.NodeContext;
 import io.shardfence.server.resp.RespServer;
 import io.shardfence.server.warmup.CoordinatorWarmUp;
 import io.shardfence.server.warmup.HandshakeWarmUp;
-import io.shardfence.shard.ServerNode;
+import io.shardfence.shard.node.ServerNode;
 import io.shardfence.shard.state.ShardRules;
 import io.shardfence.storage.StorageException;
 import io.shardfence.storage.directory.DataDirectory;

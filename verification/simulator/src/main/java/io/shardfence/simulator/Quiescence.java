@@ -7,7 +7,7 @@ import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.ShardCheckpoint;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.Topology;
-import io.shardfence.shard.ShardView;
+import io.shardfence.shard.node.ShardView;
 import io.shardfence.shard.state.ChunkMeasurement;
 import io.shardfence.shard.state.ShardState;
 import io.shardfence.simulator.cluster.SimulatedNode;

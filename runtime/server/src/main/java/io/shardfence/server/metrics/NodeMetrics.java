@@ -4,8 +4,8 @@ import io.shardfence.httpapi.ProtoTrees;
 import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.raft.RaftHost;
 import io.shardfence.server.node.NodeContext;
-import io.shardfence.shard.ServerNode;
-import io.shardfence.shard.ShardView;
+import io.shardfence.shard.node.ServerNode;
+import io.shardfence.shard.node.ShardView;
 
 /** What one node knows by itself. */
 public final class NodeMetrics {

@@ -10,7 +10,7 @@ import io.shardfence.protocol.wire.Topology;
 import io.shardfence.raft.RaftHost;
 import io.shardfence.raft.volume.MarkerKeeper;
 import io.shardfence.routing.ClusterClient;
-import io.shardfence.shard.ServerNode;
+import io.shardfence.shard.node.ServerNode;
 import io.shardfence.transport.EventLoopRuntime;
 import java.util.Objects;
 import java.util.function.Consumer;

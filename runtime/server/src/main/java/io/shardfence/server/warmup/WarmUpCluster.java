@@ -18,7 +18,7 @@ import io.shardfence.protocol.wire.ClusterSpec;
 import io.shardfence.raft.RaftOptions;
 import io.shardfence.routing.ClusterClient;
 import io.shardfence.server.http.EmbeddedHttpServer;
-import io.shardfence.shard.ServerNode;
+import io.shardfence.shard.node.ServerNode;
 import io.shardfence.shard.state.ShardRules;
 import java.nio.file.Path;
 import java.util.ArrayList;

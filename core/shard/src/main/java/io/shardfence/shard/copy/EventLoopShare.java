@@ -1,0 +1,59 @@
+package io.shardfence.shard.copy;
+
+import io.shardfence.protocol.env.Scheduler;
+import io.shardfence.protocol.env.TokenBucket;
+import java.util.function.LongSupplier;
+
+/**
+ * Limits the time that moves take on a server's event loop while it applies users' writes. Small moves cost time and not
+ * bytes, so no byte rate bounds them. See journal/decisions/small-moves.md.
+ */
+public final class EventLoopShare {
+    /** The latency budget at which applying moves may take the whole loop. Their messages cost about three times as much again. */
+    private static final double FULL_SHARE_BUDGET_US = 50_000;
+    /** Unused time is credited for this long, so that a burst of moves is not split. */
+    private static final long MAX_CREDIT_US = 50_000;
+
+    private static final long WRITE_IDLE_TIMEOUT_US = 1_000_000;
+
+    private final Scheduler scheduler;
+    private final LongSupplier latencyBudgetUs;
+    /** Counts microseconds in place of bytes. */
+    private final TokenBucket bucket;
+
+    private long limitedUntilUs = Long.MIN_VALUE;
+    private boolean delayedCopies;
+
+    EventLoopShare(Scheduler scheduler, LongSupplier latencyBudgetUs) {
+        this.scheduler = scheduler;
+        this.latencyBudgetUs = latencyBudgetUs;
+        bucket = new TokenBucket(scheduler, MAX_CREDIT_US);
+    }
+
+    public void recordUserWrite(long nowUs) {
+        limitedUntilUs = nowUs + WRITE_IDLE_TIMEOUT_US;
+    }
+
+    /** Charges the time since {@code startUs}, up to the budget. Anything longer was a pause of the process. */
+    public void recordMoveWork(long startUs) {
+        long nowUs = scheduler.getNowUs();
+        long budgetUs = latencyBudgetUs.getAsLong();
+        boolean isLimited = nowUs < limitedUntilUs && (double) budgetUs < FULL_SHARE_BUDGET_US;
+        bucket.setRate(isLimited ? 1e6 * (double) budgetUs / FULL_SHARE_BUDGET_US : Double.POSITIVE_INFINITY);
+        bucket.charge(Math.min(budgetUs, nowUs - startUs));
+    }
+
+    /** Returns how long a waiting copy must still wait, or 0. */
+    long requestDelayMs() {
+        long delayUs = bucket.getDelayUs(bucket.getChargedByteCount());
+        delayedCopies |= delayUs > 0;
+        return (delayUs + 999) / 1000;
+    }
+
+    /** Returns whether a copy was delayed since the last call. */
+    public boolean takeDelayedCopies() {
+        boolean delayed = delayedCopies;
+        delayedCopies = false;
+        return delayed;
+    }
+}

@@ -1,0 +1,208 @@
+package io.shardfence.shard.load;
+
+import io.shardfence.protocol.Groups;
+import io.shardfence.protocol.env.DeferredTask;
+import io.shardfence.protocol.wire.BuildReply;
+import io.shardfence.protocol.wire.ChunkRange;
+import io.shardfence.protocol.wire.CopyReply;
+import io.shardfence.protocol.wire.CopyState;
+import io.shardfence.protocol.wire.LoadDirective;
+import io.shardfence.protocol.wire.LoadReport;
+import io.shardfence.protocol.wire.LoadStep;
+import io.shardfence.protocol.wire.ReplicaState;
+import io.shardfence.protocol.wire.ShardEntry;
+import io.shardfence.raft.Replica;
+import io.shardfence.shard.context.Proposals;
+import io.shardfence.shard.context.ServerContext;
+import io.shardfence.shard.copy.CopyReceiver;
+import io.shardfence.shard.state.Copy;
+import io.shardfence.shard.state.ShardState;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/**
+ * Drives the restore or import of the shard's last directive, while this replica leads. It logs the begin and the commit of each segment,
+ * and a {@link SegmentSender} stages the rows in between. See docs/loads.md.
+ */
+public final class LoadDriver implements Proposals.Listener {
+    /** The files of the later ones are built while the oldest is confirmed and committed. */
+    private static final int MAX_SEGMENT_COUNT = 3;
+
+    private final ServerContext server;
+    private final ShardState state;
+    private final Replica replica;
+    private final Proposals proposals;
+    private final CopyReceiver receiver;
+    private final BooleanSupplier areWritesPaused;
+    private final BuilderSelector builders;
+    private final DeferredTask advanceTask;
+    private final Map<Long, SegmentSender> senders = new LinkedHashMap<>();
+    private LoadDirective load = LoadDirective.getDefaultInstance();
+    private boolean hasUnappliedStep;
+
+    public LoadDriver(
+            ServerContext server,
+            ShardState state,
+            Replica replica,
+            Proposals proposals,
+            CopyReceiver receiver,
+            BooleanSupplier areWritesPaused) {
+        this.server = server;
+        this.state = state;
+        this.replica = replica;
+        this.proposals = proposals;
+        this.receiver = receiver;
+        this.areWritesPaused = areWritesPaused;
+        builders = new BuilderSelector(server, replica);
+        advanceTask = new DeferredTask(server.env().scheduler(), () -> {
+            // After close, the replica may lead with another state machine.
+            if (load.getLoadId() != 0) {
+                advanceLoad();
+            }
+        });
+    }
+
+    public void requestAdvance() {
+        advanceTask.request();
+    }
+
+    public void advanceLoad() {
+        if (!replica.isLeader() || !state.getFence().getLoad().equals(load)) {
+            close();
+        }
+        if (!replica.isLeader() || !state.getFence().hasLoad()) {
+            return;
+        }
+        load = state.getFence().getLoad();
+        for (long copyId : List.copyOf(senders.keySet())) {
+            if (state.getCopies().findById(copyId) == null) {
+                Objects.requireNonNull(senders.remove(copyId)).close();
+            }
+        }
+        boolean isOldest = true;
+        for (Copy segment : state.getCopies().getSegments()) {
+            SegmentSender sender = senders.computeIfAbsent(
+                    segment.getId(), unused -> new SegmentSender(server, state, receiver, builders, segment));
+            sender.advanceSegment(isOldest, streamTables().findAny().isPresent());
+            isOldest = false;
+        }
+        if (!hasUnappliedStep) {
+            findNextStep().ifPresent(this::proposeStep);
+        }
+    }
+
+    public void onBuildReply(BuildReply reply) {
+        streamTables().forEach(table -> table.onReply(reply));
+        advanceTask.request();
+    }
+
+    public void onCopyReply(CopyReply reply) {
+        SegmentSender sender = senders.get(reply.getCopyId());
+        if (sender != null) {
+            sender.onCopyReply(reply);
+        }
+    }
+
+    public LoadReport createReport() {
+        LoadReport.Builder report = LoadReport.newBuilder()
+                .setProgress(state.getLoads().getProgress().toBuilder().clearMergeKey())
+                .setJob(state.getFence().getLoad().getSource().getJob());
+        if (state.getLoads().isComplete()) {
+            return report.setComplete(true).build();
+        }
+        for (Copy segment : state.getCopies().getSegments()) {
+            report.setStagedRowCount(
+                            report.getStagedRowCount() + segment.getCursor().getLoadedRowCount())
+                    .setStagedByteCount(
+                            report.getStagedByteCount() + segment.getCursor().getLoadedByteCount());
+        }
+        Optional<RequestedTable> rejected =
+                streamTables().filter(RequestedTable::isRejected).findFirst();
+        return report.setRejected(rejected.isPresent())
+                .setProblem(rejected.map(RequestedTable::describeFailures).orElseGet(this::describeProblem))
+                .setAwaitsRebuild(replica.describeMembers().stream()
+                        .anyMatch(member -> member.getState() == ReplicaState.REPLICA_STATE_RECEIVING_SNAPSHOT
+                                && Groups.isRebuildAdvancing(member)))
+                .build();
+    }
+
+    public void close() {
+        senders.values().forEach(SegmentSender::close);
+        senders.clear();
+        load = LoadDirective.getDefaultInstance();
+    }
+
+    @Override
+    public void onEntryApplied(boolean accepted) {
+        onLeadershipLost();
+    }
+
+    @Override
+    public void onLeadershipLost() {
+        hasUnappliedStep = false;
+        state.getLoads().setUnappliedCommit(false);
+    }
+
+    private Optional<LoadStep.Builder> findNextStep() {
+        Collection<Copy> segments = state.getCopies().getSegments();
+        // A leader that lacks a file would stop before its own commit, and possibly no replica has that file.
+        Optional<Copy> failed = segments.stream()
+                .filter(segment -> segment.getState() == CopyState.COPY_STATE_MISMATCH
+                        || state.getCopies().listPreparedWithGap().contains(segment.getId()))
+                .findFirst();
+        if (failed.isPresent()) {
+            return Optional.of(
+                    LoadStep.newBuilder().setDroppedCopyId(failed.get().getId()));
+        }
+        if (segments.size() < MAX_SEGMENT_COUNT
+                && !state.getLoads().hasUndecidedMove()
+                && senders.values().stream().allMatch(SegmentSender::isFullyRequested)) {
+            List<ChunkRange> ranges =
+                    state.getLoads().listNextRanges(new LoadSizes(server, state).getSegmentChunkCount());
+            if (!ranges.isEmpty()) {
+                return Optional.of(LoadStep.newBuilder().addAllBegunRanges(ranges));
+            }
+        }
+        // A commit is a write, so it would spoil the cut for which the writes are paused.
+        return segments.stream()
+                .findFirst()
+                .filter(oldest -> oldest.getState() == CopyState.COPY_STATE_PREPARED
+                        && !areWritesPaused.getAsBoolean()
+                        && !server.store().isCongested()
+                        && (state.getLoads().getProgress().getMergeKey().isEmpty() || !receiver.lacksSpace()))
+                .map(oldest -> LoadStep.newBuilder().setCommittedCopyId(oldest.getId()));
+    }
+
+    private void proposeStep(LoadStep.Builder step) {
+        hasUnappliedStep =
+                proposals.proposeEntry(ShardEntry.newBuilder().setLoadStep(step.setLoadId(load.getLoadId())), this);
+        state.getLoads().setUnappliedCommit(hasUnappliedStep && step.getCommittedCopyId() != 0);
+    }
+
+    private String describeProblem() {
+        if (receiver.lacksSpace()
+                || senders.values().stream()
+                        .anyMatch(sender -> sender.getLastRefusal().getDiskFull())) {
+            return "the disk of a replica is full";
+        } else if (receiver.awaitsMember()) {
+            return "a replica is absent or being rebuilt";
+        } else if (state.getLoads().hasUndecidedMove()) {
+            return "the other shard of an aborted move has not confirmed the abort";
+        }
+        return streamTables()
+                .map(RequestedTable::describeFailures)
+                .filter(failures -> !failures.isEmpty())
+                .findFirst()
+                .orElse("");
+    }
+
+    private Stream<RequestedTable> streamTables() {
+        return senders.values().stream().flatMap(SegmentSender::streamTables);
+    }
+}

@@ -1,0 +1,155 @@
+package io.shardfence.shard.node;
+
+import io.shardfence.protocol.Decisions;
+import io.shardfence.protocol.Positions;
+import io.shardfence.protocol.env.DeferredTask;
+import io.shardfence.protocol.env.Lane;
+import io.shardfence.protocol.wire.CopyReport;
+import io.shardfence.protocol.wire.Envelope;
+import io.shardfence.protocol.wire.LoadReport;
+import io.shardfence.protocol.wire.Operation;
+import io.shardfence.protocol.wire.ShardReport;
+import io.shardfence.raft.Replica;
+import io.shardfence.shard.context.ServerContext;
+import io.shardfence.shard.copy.CopySender;
+import io.shardfence.shard.state.Copy;
+import io.shardfence.shard.state.ShardState;
+import java.util.List;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Sends a shard leader's reports, on the occasions that {@link ShardReport} lists. */
+final class Reporter {
+    private static final long PROGRESS_INTERVAL_MS = 100;
+    private static final long MIN_BROADCAST_GROWTH_BYTES = 1 << 20;
+    private static final long MIN_BROADCAST_GROWTH_PERCENT = 1;
+
+    private final ServerContext server;
+    private final ShardState state;
+    private final Replica replica;
+    private final LongFunction<@Nullable CopySender> senders;
+    private final Supplier<LoadReport> loadReports;
+    private final DeferredTask report;
+    private final HotChunks hotChunks;
+    private boolean isRequested;
+    private long reportNumber;
+    private long lastReportMs;
+    private long nextBroadcastMs = Long.MIN_VALUE;
+    private long broadcastByteCount;
+    private long targetTopologyVersion = -1;
+
+    Reporter(
+            ServerContext server,
+            ShardState state,
+            Replica replica,
+            LongFunction<@Nullable CopySender> senders,
+            Supplier<LoadReport> loadReports) {
+        this.loadReports = loadReports;
+        this.server = server;
+        this.state = state;
+        this.replica = replica;
+        this.senders = senders;
+        this.hotChunks = new HotChunks(server.getNowMs());
+        this.report = new DeferredTask(server.env().scheduler(), this::sendReport);
+    }
+
+    void requestReport() {
+        isRequested = true;
+        report.request();
+    }
+
+    void requestBroadcast() {
+        nextBroadcastMs = Long.MIN_VALUE;
+        requestReport();
+    }
+
+    /** Records the version of the topology from which the replica has its target members. */
+    void setTarget(long topologyVersion) {
+        targetTopologyVersion = topologyVersion;
+    }
+
+    void countOperation(Operation operation) {
+        if (hotChunks.takeSample()) {
+            hotChunks.recordSample(state.getSpace(), Positions.hashKey(operation.getKey()));
+        }
+    }
+
+    void onTick(long nowMs) {
+        if (nowMs >= nextBroadcastMs || (nowMs - lastReportMs >= PROGRESS_INTERVAL_MS && hasMove())) {
+            report.request();
+        }
+    }
+
+    private boolean hasMove() {
+        return state.getCopies().getAll().stream().anyMatch(copy -> copy.getMoveId() != 0);
+    }
+
+    private void sendReport() {
+        if (!replica.isLeader()) {
+            return;
+        }
+        lastReportMs = server.getNowMs();
+        ShardReport.Builder builder = createReport();
+        List<Integer> coordinators = server.directory().getCoordinators();
+        // A report that an event has caused does not wait for the end of the turn.
+        boolean isPeriodic = !isRequested && lastReportMs >= nextBroadcastMs;
+        isRequested = false;
+        if (lastReportMs >= nextBroadcastMs || hasOutgrownChunkSizes(builder.getByteCount())) {
+            broadcastByteCount = builder.getByteCount();
+            if (lastReportMs >= nextBroadcastMs) {
+                nextBroadcastMs = server.reports().reserveReportTime();
+            }
+            builder.setChunkSizes(state.getSamples().computeSizes().toBuilder()
+                    .setChunkCount(state.getFence().getChunkCount())
+                    .addAllHottestChunks(hotChunks.collectHottest(state.getSpace(), lastReportMs))
+                    .setOperationsPerSecond(hotChunks.getOperationsPerSecond()));
+            if (targetTopologyVersion >= 0 && replica.hasTargetMembers()) {
+                builder.setConvergedTopologyVersion(targetTopologyVersion).addAllConvergedVoters(replica.getVoters());
+            } else if (replica.isMembershipPaused()) {
+                builder.setPausedTopologyVersion(targetTopologyVersion).addAllConvergedVoters(replica.getVoters());
+            }
+        } else if (state.isInitialized()) {
+            coordinators = List.of(state.getFence().getCoordinatorNode());
+        }
+        if (isPeriodic && builder.getCopiesCount() == 0) {
+            server.reports().addReport(builder.build());
+            return;
+        }
+        Envelope message = Envelope.newBuilder().setShardReport(builder).build();
+        coordinators.forEach(node -> server.env().network().send(node, Lane.CONTROL, message));
+    }
+
+    /** The balancer would take a large chunk that has just arrived for a small one, and move it on. */
+    private boolean hasOutgrownChunkSizes(long byteCount) {
+        return byteCount - broadcastByteCount
+                >= Math.max(MIN_BROADCAST_GROWTH_BYTES, broadcastByteCount * MIN_BROADCAST_GROWTH_PERCENT / 100);
+    }
+
+    private ShardReport.Builder createReport() {
+        ShardReport.Builder builder = ShardReport.newBuilder()
+                .setShard(state.getShard())
+                .setTerm(state.getFence().getTerm())
+                .setSequence(state.getFence().getSequence())
+                .setLeadershipId(state.getFence().getLeadershipId())
+                .setDecision(Decisions.getLatest(state.getFence()))
+                .setDirectiveTimeUs(state.getFence().getTimeUs())
+                .setHistoryNumber(state.getFence().getHistoryNumber())
+                .setRaftTerm(replica.getTerm())
+                .setReportNumber(++reportNumber)
+                .setScrub(state.getScrub())
+                .setByteCount(state.getByteCount());
+        for (Copy copy : state.getCopies().getAll()) {
+            CopyReport.Builder line = state.createCopyReport(copy);
+            CopySender sender = senders.apply(copy.getId());
+            if (sender != null) {
+                sender.describeProgress(line);
+            }
+            builder.addCopies(line);
+        }
+        if (state.getFence().hasLoad()) {
+            builder.setLoad(loadReports.get());
+        }
+        return builder;
+    }
+}
