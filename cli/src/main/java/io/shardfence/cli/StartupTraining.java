@@ -8,7 +8,7 @@ import io.shardfence.config.ClusterFileBuilder;
 import io.shardfence.config.CredentialsGenerator;
 import io.shardfence.config.NodeEntry;
 import io.shardfence.protocol.Limits;
-import io.shardfence.storage.rocks.BackgroundWork;
+import io.shardfence.storage.rocks.database.BackgroundWork;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.nio.charset.StandardCharsets;

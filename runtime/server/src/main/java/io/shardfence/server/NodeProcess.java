@@ -35,7 +35,7 @@ import io.shardfence.shard.state.ShardRules;
 import io.shardfence.storage.StorageException;
 import io.shardfence.storage.directory.DataDirectory;
 import io.shardfence.storage.directory.StartupReserve;
-import io.shardfence.storage.rocks.BackgroundWork;
+import io.shardfence.storage.rocks.database.BackgroundWork;
 import io.shardfence.transport.EventLoopRuntime;
 import java.io.UncheckedIOException;
 import java.lang.ref.Reference;

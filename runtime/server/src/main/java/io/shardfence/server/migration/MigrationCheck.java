@@ -5,7 +5,7 @@ import io.shardfence.config.DurableFiles;
 import io.shardfence.storage.StorageException;
 import io.shardfence.storage.directory.DataDirectory;
 import io.shardfence.storage.rocks.RocksStateStore;
-import io.shardfence.storage.rocks.StateStoreOptions;
+import io.shardfence.storage.rocks.database.StateStoreOptions;
 import io.shardfence.storage.segment.SegmentedLogStore;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -3,6 +3,8 @@ package io.shardfence.storage.rocks;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.storage.StorageException;
+import io.shardfence.storage.rocks.database.ManifestCheck;
+import io.shardfence.storage.rocks.database.RocksInstance;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;

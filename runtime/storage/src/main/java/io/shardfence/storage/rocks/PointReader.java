@@ -1,6 +1,14 @@
 package io.shardfence.storage.rocks;
 
 import io.shardfence.protocol.env.KeyValueStore;
+import io.shardfence.storage.rocks.database.BackgroundErrors;
+import io.shardfence.storage.rocks.database.StateDatabase;
+import io.shardfence.storage.rocks.database.StoreThreads;
+import io.shardfence.storage.rocks.overlay.KeyLookup;
+import io.shardfence.storage.rocks.overlay.Overlay;
+import io.shardfence.storage.rocks.overlay.RangeMap;
+import io.shardfence.storage.rocks.overlay.RowCache;
+import io.shardfence.storage.rocks.view.DeletedRanges;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

@@ -9,6 +9,38 @@ import io.shardfence.protocol.env.StateStore;
 import io.shardfence.protocol.env.StoreSnapshot;
 import io.shardfence.protocol.env.TableOutput;
 import io.shardfence.storage.StorageException;
+import io.shardfence.storage.rocks.database.BackgroundErrors;
+import io.shardfence.storage.rocks.database.MoveActivity;
+import io.shardfence.storage.rocks.database.RocksInstance;
+import io.shardfence.storage.rocks.database.StateDatabase;
+import io.shardfence.storage.rocks.database.StateStoreOptions;
+import io.shardfence.storage.rocks.database.StoreSizes;
+import io.shardfence.storage.rocks.database.StoreThreads;
+import io.shardfence.storage.rocks.monitor.BackgroundMonitor;
+import io.shardfence.storage.rocks.monitor.StoreDisk;
+import io.shardfence.storage.rocks.overlay.Ingestion;
+import io.shardfence.storage.rocks.overlay.Overlay;
+import io.shardfence.storage.rocks.overlay.RangeMap;
+import io.shardfence.storage.rocks.overlay.RowCache;
+import io.shardfence.storage.rocks.overlay.SortedOverlay;
+import io.shardfence.storage.rocks.overlay.Write;
+import io.shardfence.storage.rocks.reclaim.GarbageCompactor;
+import io.shardfence.storage.rocks.reclaim.GarbageSampler;
+import io.shardfence.storage.rocks.reclaim.ManualCompactions;
+import io.shardfence.storage.rocks.reclaim.Reclaimer;
+import io.shardfence.storage.rocks.reclaim.SmallFileMerger;
+import io.shardfence.storage.rocks.snapshot.Checkpoints;
+import io.shardfence.storage.rocks.snapshot.LiveRowSource;
+import io.shardfence.storage.rocks.snapshot.RocksSnapshot;
+import io.shardfence.storage.rocks.snapshot.RowTableOutput;
+import io.shardfence.storage.rocks.snapshot.SnapshotRenewer;
+import io.shardfence.storage.rocks.snapshot.TableWriter;
+import io.shardfence.storage.rocks.view.DeletedRanges;
+import io.shardfence.storage.rocks.view.PreservedRows;
+import io.shardfence.storage.rocks.view.RowCursor;
+import io.shardfence.storage.rocks.view.SnapshotViews;
+import io.shardfence.storage.rocks.write.Flusher;
+import io.shardfence.storage.rocks.write.StoreWriter;
 import io.shardfence.storage.table.DiskTableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -372,7 +404,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
         }
     }
 
-    StateDatabase getDatabase() {
+    public StateDatabase getDatabase() {
         return database;
     }
 

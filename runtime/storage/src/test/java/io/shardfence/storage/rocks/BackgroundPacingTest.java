@@ -2,6 +2,8 @@ package io.shardfence.storage.rocks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardfence.storage.rocks.monitor.CompactionBacklog;
+import io.shardfence.storage.rocks.monitor.UnlinkPacer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

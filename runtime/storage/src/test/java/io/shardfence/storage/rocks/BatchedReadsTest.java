@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.StoreSnapshot;
+import io.shardfence.storage.rocks.database.StateStoreOptions;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

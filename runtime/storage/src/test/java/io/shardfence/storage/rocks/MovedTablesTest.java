@@ -3,6 +3,9 @@ package io.shardfence.storage.rocks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.protocol.env.KeyRange;
+import io.shardfence.storage.rocks.database.LiveTable;
+import io.shardfence.storage.rocks.database.StateDatabase;
+import io.shardfence.storage.rocks.reclaim.SmallFileMerger;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;

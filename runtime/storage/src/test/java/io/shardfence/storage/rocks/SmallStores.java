@@ -1,5 +1,8 @@
 package io.shardfence.storage.rocks;
 
+import io.shardfence.storage.rocks.database.MoveActivity;
+import io.shardfence.storage.rocks.database.StateStoreOptions;
+import io.shardfence.storage.rocks.monitor.StoreDisk;
 import java.nio.file.Path;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -7,7 +10,7 @@ import java.util.function.LongSupplier;
 
 /** Opens stores that take their disk for a small one, so that a few MiB make several files and levels. */
 public final class SmallStores {
-    static final long CAPACITY_BYTES = 64 << 20;
+    public static final long CAPACITY_BYTES = 64 << 20;
     static final long MEMORY_BUDGET_BYTES = 8 << 20;
 
     private static final long RECLAIM_INTERVAL_MS = 10;
@@ -19,7 +22,7 @@ public final class SmallStores {
         return open(dataDirectory, logicExecutor, () -> CAPACITY_BYTES);
     }
 
-    static RocksStateStore open(Path dataDirectory, Executor logicExecutor, LongSupplier freeBytes) {
+    public static RocksStateStore open(Path dataDirectory, Executor logicExecutor, LongSupplier freeBytes) {
         return open(dataDirectory, logicExecutor, freeBytes, RECLAIM_INTERVAL_MS, 2 * RECLAIM_INTERVAL_MS);
     }
 

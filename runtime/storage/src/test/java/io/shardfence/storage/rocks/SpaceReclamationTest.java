@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.StorePage;
 import io.shardfence.protocol.env.StoreSnapshot;
+import io.shardfence.storage.rocks.database.StoreSizes;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.List;

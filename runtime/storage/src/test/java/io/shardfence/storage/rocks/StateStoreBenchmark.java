@@ -2,6 +2,7 @@ package io.shardfence.storage.rocks;
 
 import io.shardfence.protocol.env.DiskUsage;
 import io.shardfence.protocol.env.KeyRange;
+import io.shardfence.storage.rocks.database.StateStoreOptions;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.File;
 import java.nio.file.Path;

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
 /** Drives a store as a shard does, for tests and benchmarks. A row's value follows from its position. */
-final class StoreDriver implements AutoCloseable {
+public final class StoreDriver implements AutoCloseable {
     static final int VALUE_BYTES = 1_000;
     /** Positions are multiples of this, which leaves room for inserts. */
     static final long POSITION_STEP = 1 << 10;
@@ -30,12 +30,12 @@ final class StoreDriver implements AutoCloseable {
     private static final int SCRATCH_STORAGE_ID = 99;
     private static final long COMMIT_BYTES = 1 << 20;
 
-    final TaskQueue tasks = new TaskQueue();
-    final RocksStateStore store;
+    public final TaskQueue tasks = new TaskQueue();
+    public final RocksStateStore store;
 
     private final Path dataDirectory;
 
-    StoreDriver(Path dataDirectory, BiFunction<Path, Executor, RocksStateStore> opener) {
+    public StoreDriver(Path dataDirectory, BiFunction<Path, Executor, RocksStateStore> opener) {
         this.dataDirectory = dataDirectory;
         store = opener.apply(dataDirectory, tasks);
     }
@@ -52,7 +52,7 @@ final class StoreDriver implements AutoCloseable {
                 .array();
     }
 
-    static byte[] createKey(int storageId, long row) {
+    public static byte[] createKey(int storageId, long row) {
         return ByteBuffer.allocate(KEY_PREFIX_BYTES + 2 * Long.BYTES)
                 .put(createPrefix(storageId))
                 .putLong(row * POSITION_STEP)
@@ -60,12 +60,12 @@ final class StoreDriver implements AutoCloseable {
                 .array();
     }
 
-    static KeyRange createRange(int storageId, long firstRow, long endRow) {
+    public static KeyRange createRange(int storageId, long firstRow, long endRow) {
         return new KeyRange(createKey(storageId, firstRow), createKey(storageId, endRow));
     }
 
     /** The value is incompressible. */
-    static byte[] createValue(long row) {
+    public static byte[] createValue(long row) {
         byte[] value = new byte[VALUE_BYTES];
         new SplittableRandom(row).nextBytes(value);
         return value;
@@ -80,7 +80,7 @@ final class StoreDriver implements AutoCloseable {
     }
 
     /** Writes the rows from 0 to {@code rowCount} in order, and flushes. */
-    void loadRows(int storageId, long rowCount) {
+    public void loadRows(int storageId, long rowCount) {
         for (long row = 0; row < rowCount; row++) {
             putRow(createKey(storageId, row), createValue(row));
         }
@@ -88,7 +88,7 @@ final class StoreDriver implements AutoCloseable {
     }
 
     /** Leaves the rows in one file of the last level, if nothing overlaps them. */
-    void ingestRows(int storageId, long firstRow, long endRow) {
+    public void ingestRows(int storageId, long firstRow, long endRow) {
         for (long row = firstRow; row < endRow; row++) {
             store.put(createKey(SCRATCH_STORAGE_ID, row), createValue(row));
         }
@@ -98,33 +98,33 @@ final class StoreDriver implements AutoCloseable {
     }
 
     /** Exports {@code range} and ingests it under {@code storageId}. Returns the id of the table file. */
-    long copyRows(KeyRange range, int storageId) {
+    public long copyRows(KeyRange range, int storageId) {
         long tableId = transferRows(range, storageId);
         store.ingestTable(tableId, null, succeeded -> {});
         return tableId;
     }
 
-    void deleteRange(KeyRange range) {
+    public void deleteRange(KeyRange range) {
         store.deleteRange(range.start(), range.end());
     }
 
-    void flush() {
+    public void flush() {
         tasks.waitForCallback(store::flush);
     }
 
-    byte @Nullable [] readValue(byte[] key) {
+    public byte @Nullable [] readValue(byte[] key) {
         List<byte[]> values = waitForResult(onValues -> store.read(List.of(key), Long.MAX_VALUE, onValues));
         return values.get(0);
     }
 
-    long countRows(KeyRange range) {
+    public long countRows(KeyRange range) {
         long[] rowCount = {0};
         store.scan(range.start(), range.end(), (key, value) -> ++rowCount[0] > 0);
         return rowCount[0];
     }
 
     /** Returns the id of a file that the store may ingest. */
-    long transferRows(KeyRange range, int newStorageId) {
+    public long transferRows(KeyRange range, int newStorageId) {
         return LocalTransfer.receiveExport(store, exportRows(range, newStorageId));
     }
 
@@ -135,7 +135,7 @@ final class StoreDriver implements AutoCloseable {
         }
     }
 
-    <T> T waitForResult(Consumer<Consumer<T>> call) {
+    public <T> T waitForResult(Consumer<Consumer<T>> call) {
         List<T> results = new ArrayList<>();
         call.accept(results::add);
         tasks.waitUntil(() -> !results.isEmpty());
@@ -143,7 +143,7 @@ final class StoreDriver implements AutoCloseable {
     }
 
     /** For a condition that no callback announces. */
-    void pollUntil(BooleanSupplier condition) {
+    public void pollUntil(BooleanSupplier condition) {
         long deadlineNs = System.nanoTime() + TimeUnit.MINUTES.toNanos(5);
         while (!condition.getAsBoolean()) {
             if (System.nanoTime() - deadlineNs > 0) {
@@ -164,7 +164,7 @@ final class StoreDriver implements AutoCloseable {
     }
 
     /** Does what later writes would cause in time. */
-    void compactAllLevels() {
+    public void compactAllLevels() {
         try {
             store.getDatabase().rocks.compactRange();
         } catch (RocksDBException e) {
@@ -176,7 +176,7 @@ final class StoreDriver implements AutoCloseable {
         return listTableFiles(dataDirectory);
     }
 
-    static List<File> listTableFiles(Path dataDirectory) {
+    public static List<File> listTableFiles(Path dataDirectory) {
         File[] files = dataDirectory.resolve("state").toFile().listFiles((parent, name) -> name.contains(".sst"));
         return files == null ? List.of() : Stream.of(files).sorted().toList();
     }

@@ -3,6 +3,7 @@ package io.shardfence.storage.rocks;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardfence.storage.rocks.database.StateStoreOptions;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;

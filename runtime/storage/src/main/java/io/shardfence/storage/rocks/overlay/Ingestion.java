@@ -1,0 +1,116 @@
+package io.shardfence.storage.rocks.overlay;
+
+import io.shardfence.protocol.env.KeyRange;
+import io.shardfence.protocol.env.KeyValueStore.FailureRecord;
+import io.shardfence.storage.rocks.database.StoreThreads;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The ingestion of a table file. The logic thread cannot read the file, so a read that may concern it asks for its key
+ * range on another thread, and waits only if its key lies within.
+ */
+public final class Ingestion implements Write {
+    private final long index;
+    private final Path path;
+    private final @Nullable FailureRecord failureRecord;
+    private final Function<Path, Optional<KeyRange>> rangeReader;
+    private final CompletableFuture<Optional<KeyRange>> range = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> outcome = new CompletableFuture<>();
+    private boolean storeFile;
+
+    Ingestion(
+            long index,
+            Path path,
+            @Nullable FailureRecord failureRecord,
+            Function<Path, Optional<KeyRange>> rangeReader) {
+        this.index = index;
+        this.path = path;
+        this.failureRecord = failureRecord;
+        this.rangeReader = rangeReader;
+    }
+
+    @Override
+    public long index() {
+        return index;
+    }
+
+    /** The file is another store's own. The logic thread calls it before the writer gets the ingestion. */
+    public void markStoreFile() {
+        storeFile = true;
+    }
+
+    public boolean isStoreFile() {
+        return storeFile;
+    }
+
+    public Path getPath() {
+        return path;
+    }
+
+    /** Returns the write that stands in for this one if it fails. */
+    public Optional<Write> findFailureWrite() {
+        return Optional.ofNullable(failureRecord).map(record -> new Write.Point(index, record.key(), record.value()));
+    }
+
+    /** Returns nothing if the file is unreadable. The first call reads it, at the latest on the writer thread. */
+    public Optional<KeyRange> loadRange() {
+        if (!range.isDone()) {
+            readRange();
+        }
+        return range.join();
+    }
+
+    /** Returns whether this write may change {@code key}. It never waits. */
+    boolean mayChange(byte[] key) {
+        return !range.isDone()
+                || overlaps(KeyRange.createClosed(key, key))
+                || (failureRecord != null && Arrays.equals(failureRecord.key(), key));
+    }
+
+    /** Returns the ranges that this write may have changed. It must have ended. */
+    List<KeyRange> listChangedRanges() {
+        Optional<KeyRange> failureRange = Optional.ofNullable(failureRecord)
+                .filter(record -> !hasSucceeded())
+                .map(record -> KeyRange.createClosed(record.key(), record.key()));
+        return Stream.concat(loadRange().stream(), failureRange.stream()).toList();
+    }
+
+    /** Returns whether {@link #awaitIfOverlapping} would wait for the disk. */
+    boolean mayBlock(KeyRange keys) {
+        return !range.isDone() || (!outcome.isDone() && overlaps(keys));
+    }
+
+    /** Returns whether the file overlaps {@code keys}. If so, the ingestion has ended, and the database has all earlier writes of its range. */
+    public boolean awaitIfOverlapping(KeyRange keys, StoreThreads threads) {
+        if (!overlaps(keys)) {
+            return false;
+        }
+        threads.awaitResult(outcome);
+        return true;
+    }
+
+    public void complete(boolean succeeded) {
+        outcome.complete(succeeded);
+    }
+
+    public boolean hasSucceeded() {
+        return outcome.getNow(false);
+    }
+
+    private synchronized void readRange() {
+        if (!range.isDone()) {
+            range.complete(rangeReader.apply(path));
+        }
+    }
+
+    private boolean overlaps(KeyRange keys) {
+        return loadRange().filter(keys::overlaps).isPresent();
+    }
+}

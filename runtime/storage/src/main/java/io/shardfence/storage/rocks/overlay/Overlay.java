@@ -1,0 +1,174 @@
+package io.shardfence.storage.rocks.overlay;
+
+import io.shardfence.protocol.env.KeyRange;
+import io.shardfence.protocol.env.KeyValueStore.FailureRecord;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The writes that the database does not have yet: the open batch, and the committed ones that wait for the writer. Only
+ * the logic thread uses it. A batch stays until the database has it, so a key that is absent here is current there.
+ */
+public final class Overlay {
+    /** The heap that a write takes beyond its keys and value. */
+    private static final int WRITE_OVERHEAD_BYTES = 112;
+
+    /** Newest first, so the first is the open one. */
+    private final ArrayDeque<Batch> batches = new ArrayDeque<>(List.of(new Batch()));
+
+    private final ArrayDeque<Ingestion> ingestions = new ArrayDeque<>();
+    private final RowCache cache;
+    private long nextIndex;
+    private int handedOverWriteCount;
+    private long committedByteCount;
+    private long newByteCount;
+
+    public Overlay(RowCache cache) {
+        this.cache = cache;
+    }
+
+    public void addPoint(byte[] key, byte @Nullable [] value) {
+        cache.invalidateKey(key);
+        Write.Point point = new Write.Point(nextIndex, key, value);
+        addWrite(point, point.getByteCount()).points.put(point, point);
+    }
+
+    public void addRangeDeletion(KeyRange range) {
+        cache.invalidateRange(range);
+        Write deletion = new Write.RangeDeletion(nextIndex, range);
+        addWrite(deletion, range.start().length + range.end().length)
+                .rangeDeletions
+                .put(range, deletion);
+    }
+
+    public Ingestion addIngestion(
+            Path path, @Nullable FailureRecord failureRecord, Function<Path, Optional<KeyRange>> rangeReader) {
+        Ingestion ingestion = new Ingestion(nextIndex, path, failureRecord, rangeReader);
+        addWrite(ingestion, 0);
+        ingestions.add(ingestion);
+        return ingestion;
+    }
+
+    /** Returns the writes of the open batch since the last call, for the writer. */
+    public List<Write> takeNewWrites() {
+        List<Write> writes = batches.getFirst().writes;
+        List<Write> newWrites = new ArrayList<>(writes.subList(handedOverWriteCount, writes.size()));
+        handedOverWriteCount = writes.size();
+        return newWrites;
+    }
+
+    /** Opens a new batch. Any thread runs the returned task once the database has the previous one. */
+    public Runnable closeBatch() {
+        removeWrittenBatches();
+        Batch batch = batches.getFirst();
+        batch.endIndex = nextIndex;
+        batch.commitTimeNs = System.nanoTime();
+        committedByteCount += batch.byteCount;
+        handedOverWriteCount = 0;
+        batches.addFirst(new Batch());
+        return () -> batch.written = true;
+    }
+
+    /** Returns the size of the keys and values that were added since the last call. */
+    public long takeNewByteCount() {
+        long byteCount = newByteCount;
+        newByteCount = 0;
+        return byteCount;
+    }
+
+    public long getUncommittedByteCount() {
+        return batches.getFirst().byteCount;
+    }
+
+    public long getCommittedByteCount() {
+        removeWrittenBatches();
+        return committedByteCount;
+    }
+
+    public int getCommittedBatchCount() {
+        removeWrittenBatches();
+        return batches.size() - 1;
+    }
+
+    /** Returns how long the oldest committed batch has waited, or 0 if there is none. */
+    public long getOldestBatchAgeMs() {
+        return getCommittedBatchCount() == 0
+                ? 0
+                : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - batches.getLast().commitTimeNs);
+    }
+
+    public KeyLookup lookUp(byte[] key) {
+        removeWrittenBatches();
+        Write write = findLatestWrite(key);
+        if (ingestions.isEmpty()) {
+            return new KeyLookup(key, write, List.of());
+        }
+        long index = write == null ? -1 : write.index();
+        return new KeyLookup(
+                key,
+                write,
+                ingestions.stream()
+                        .filter(ingestion -> ingestion.index() > index)
+                        .toList());
+    }
+
+    /** Visits all writes, oldest first. */
+    public void forEachWrite(Consumer<Write> visitor) {
+        removeWrittenBatches();
+        batches.descendingIterator().forEachRemaining(batch -> batch.writes.forEach(visitor));
+    }
+
+    private @Nullable Write findLatestWrite(byte[] key) {
+        Write.Point probe = new Write.Point(0, key, null);
+        for (Batch batch : batches) {
+            Write point = batch.points.isEmpty() ? null : batch.points.get(probe);
+            RangeMap.Entry<Write> deletion = batch.rangeDeletions.findEntry(key);
+            if (deletion != null
+                    && (point == null || point.index() < deletion.value().index())) {
+                return deletion.value();
+            } else if (point != null) {
+                return point;
+            }
+        }
+        return null;
+    }
+
+    private Batch addWrite(Write write, int byteCount) {
+        Batch batch = batches.getFirst();
+        batch.writes.add(write);
+        batch.byteCount += byteCount + WRITE_OVERHEAD_BYTES;
+        newByteCount += byteCount;
+        nextIndex++;
+        return batch;
+    }
+
+    private void removeWrittenBatches() {
+        while (batches.getLast().written) {
+            Batch batch = batches.removeLast();
+            committedByteCount -= batch.byteCount;
+            while (!ingestions.isEmpty() && ingestions.element().index() < batch.endIndex) {
+                // Its range is known only now. Until now KeyLookup.isCacheable has kept its keys from the cache.
+                ingestions.remove().listChangedRanges().forEach(cache::invalidateRange);
+            }
+        }
+    }
+
+    private static final class Batch {
+        final List<Write> writes = new ArrayList<>();
+        final Map<Write.Point, Write.Point> points = new HashMap<>();
+        final RangeMap<Write> rangeDeletions = new RangeMap<>();
+        long byteCount;
+        long endIndex;
+        long commitTimeNs;
+        volatile boolean written;
+    }
+}

@@ -1,0 +1,58 @@
+package io.shardfence.storage.rocks.snapshot;
+
+import io.shardfence.storage.rocks.database.StateDatabase;
+import io.shardfence.storage.rocks.view.RowCursor;
+import io.shardfence.storage.table.DiskTableFiles;
+import java.nio.ByteBuffer;
+import org.rocksdb.PerfContext;
+import org.rocksdb.PerfLevel;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+
+/** Passes the rows of a long scan to a visitor. It charges the pacer for the blocks that its thread reads, and blocks to keep the rate. */
+final class BulkScan implements RowCursor.Visitor {
+    static final int BUFFER_BYTES = 64 << 10;
+    private static final ThreadLocal<ByteBuffer> VALUE_BUFFER =
+            ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(BUFFER_BYTES));
+
+    private final ByteBuffer valueBuffer = VALUE_BUFFER.get();
+    private final BulkScan.Visitor visitor;
+    private final DiskTableFiles tableFiles;
+    private final PerfContext threadCounters;
+    private long unpacedRowByteCount;
+    private long pacedTimeNs = System.nanoTime();
+
+    /** A value passes through a direct buffer, unless it is large. */
+    interface Visitor {
+        boolean visitRow(byte[] key, ByteBuffer value) throws RocksDBException;
+    }
+
+    /** Must run on the thread that scans. */
+    BulkScan(RocksDB database, BulkScan.Visitor visitor, DiskTableFiles tableFiles) {
+        this.visitor = visitor;
+        this.tableFiles = tableFiles;
+        database.setPerfLevel(PerfLevel.ENABLE_COUNT);
+        threadCounters = database.getPerfContext();
+        threadCounters.reset();
+    }
+
+    @Override
+    public boolean visit(byte[] key, RowCursor cursor) throws RocksDBException {
+        int valueLength = cursor.copyValue(valueBuffer);
+        unpacedRowByteCount += key.length + valueLength;
+        if (unpacedRowByteCount >= StateDatabase.READAHEAD_BYTES) {
+            paceReads();
+        }
+        return visitor.visitRow(key, valueLength <= BUFFER_BYTES ? valueBuffer : ByteBuffer.wrap(cursor.getValue()));
+    }
+
+    void paceReads() {
+        long byteCount = threadCounters.getBlockReadByte();
+        threadCounters.reset();
+        if (byteCount > 0) {
+            tableFiles.paceRead(byteCount, System.nanoTime() - pacedTimeNs);
+        }
+        pacedTimeNs = System.nanoTime();
+        unpacedRowByteCount = 0;
+    }
+}

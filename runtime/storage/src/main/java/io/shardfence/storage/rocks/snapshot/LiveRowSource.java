@@ -1,0 +1,52 @@
+package io.shardfence.storage.rocks.snapshot;
+
+import io.shardfence.protocol.env.KeyRange;
+import io.shardfence.storage.rocks.database.StateDatabase;
+import io.shardfence.storage.rocks.view.RowCursor;
+import io.shardfence.storage.rocks.view.SnapshotView;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.AbstractTableFilter;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDBException;
+
+/** Reads a {@link SnapshotView}. The writer thread opens that when it reaches its position among the writes, and reads wait for it. */
+public final class LiveRowSource implements RowSource {
+    private final RocksSnapshot.Context context;
+    private final CompletableFuture<SnapshotView> view = new CompletableFuture<>();
+
+    public LiveRowSource(RocksSnapshot.Context context) {
+        this.context = context;
+    }
+
+    /** Runs on the writer thread. */
+    public void openView(KeyRange range) {
+        view.complete(context.writer().openView(RowCursor.excludeReservedKeys(range)));
+    }
+
+    @Override
+    public byte @Nullable [] visitRows(KeyRange range, boolean reverse, ReadOptions options, RowCursor.Visitor visitor)
+            throws RocksDBException {
+        SnapshotView openedView = context.threads().awaitResult(view);
+        SnapshotView.SharedSnapshot base = openedView.acquireBase();
+        try (RowCursor cursor = openedView.openCursor(context.database().rocks, options, range, reverse, base)) {
+            return cursor.visitRows(visitor);
+        } finally {
+            context.views().releaseSnapshot(base);
+        }
+    }
+
+    @Override
+    public @Nullable AbstractTableFilter createFilter(int minVersion) throws RocksDBException {
+        // Once the view is open, the writer has made all earlier changes of the marks.
+        KeyRange range = context.threads().awaitResult(view).range;
+        StateDatabase database = context.database();
+        long mark = database.marks.findMark(range, minVersion);
+        return mark == 0 ? null : database.tableNumbers.createFilter(database.rocks, mark);
+    }
+
+    @Override
+    public void close() {
+        context.threads().writer.submit(() -> context.writer().closeView(view.join()));
+    }
+}
