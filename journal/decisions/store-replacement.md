@@ -47,7 +47,7 @@ node that received nothing took 19 s, in which the other source's verification e
 ## What damaged stores prove
 
 Five losses had one cause: `damaged/` counted as an empty disk, and "may accept entries" was the same step as "may delete rows". The decisions moved from the server into
-`io.shardfence.raft.StoreReplacement`, behind `DamagedStores`, so the simulator runs them. `replacement.pml` has a race for each old rule. It was written after the code, and found no further bug.
+`StoreReplacement`, behind `DamagedStores`, so the simulator runs them. `replacement.pml` has a race for each old rule. It was written after the code, and found no further bug.
 The simulator found one, in seed 13 with 30 chunks: a server with a damaged store was given a new replica, which knew no voters, so it never had "an offer from every voter" and the store was never replaced.
 A replica without any entry now needs no offer (`KeptStoresTest.replicaWithoutEntriesDoesNotBlockTheReplacementOfADamagedStore`).
 

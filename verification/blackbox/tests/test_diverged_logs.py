@@ -4,7 +4,7 @@ from pathlib import Path
 
 from blackbox.faults.diverged_logs import list_diverged_nodes
 
-LOGGING_SOURCE = Path(__file__).parents[3] / "core/raft/src/main/java/io/shardfence/raft/Divergence.java"
+LOGGING_SOURCE = Path(__file__).parents[3] / "core/raft/src/main/java/io/shardfence/raft/recovery/Divergence.java"
 
 
 class DivergedLogsTest(unittest.TestCase):

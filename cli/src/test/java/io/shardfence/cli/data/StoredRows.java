@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shardfence.cli.fixture.TestCluster;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.protocol.env.KeyRange;
-import io.shardfence.raft.RaftHost;
+import io.shardfence.raft.host.RaftHost;
 import io.shardfence.storage.directory.DataDirectory;
 import io.shardfence.storage.rocks.RocksStateStore;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package io.shardfence.raft;
 
-/** What is known about a replica's disk when its process starts. It selects the rule of that start's {@link Recovery}. */
+/** What is known about a replica's disk when its process starts. It selects the rule of that start's {@code Recovery}. */
 public enum DiskTrust {
     /** It may be old, so the answers must intersect every quorum without it. */
     UNPROVED,

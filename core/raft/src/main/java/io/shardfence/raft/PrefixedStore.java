@@ -26,7 +26,7 @@ public final class PrefixedStore implements KeyValueStore {
     }
 
     /** Forbids further writes, which would leak into a later user of the prefix. Pending reads never complete. */
-    void close() {
+    public void close() {
         closed = true;
     }
 

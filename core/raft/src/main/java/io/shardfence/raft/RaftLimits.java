@@ -1,7 +1,7 @@
 package io.shardfence.raft;
 
 /**
- * Size thresholds of one process. {@link DiskBudget} lowers those that concern the disk if it is small or filling up.
+ * Size thresholds of one process. {@code DiskBudget} lowers those that concern the disk if it is small or filling up.
  *
  * @param flushBytes the state store is flushed after entries of this many bytes were applied
  * @param flushIntervalMs it is flushed after about this time if anything changed

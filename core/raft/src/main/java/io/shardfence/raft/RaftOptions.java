@@ -1,7 +1,7 @@
 package io.shardfence.raft;
 
 /**
- * The settings of a {@link RaftHost}. All processes of a cluster must use the same timing.
+ * The settings of a {@code RaftHost}. All processes of a cluster must use the same timing.
  *
  * @param heartbeatIntervalMs between two coordinator processes
  * @param failureTimeoutMs the least silence after which a coordinator suspects another

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shardfence.fakes.FakeDisk;
 import io.shardfence.protocol.wire.RaftMessage;
 import io.shardfence.protocol.wire.WaitingReplica;
+import io.shardfence.raft.replication.Leader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -7,6 +7,7 @@ import io.shardfence.fakes.FakeDisk;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.RecoveryAdvice;
 import io.shardfence.protocol.wire.WaitingReplica;
+import io.shardfence.raft.log.Payloads;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -2,6 +2,7 @@ package io.shardfence.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardfence.raft.host.Eraser;
 import org.junit.jupiter.api.Test;
 
 class EraserTest {

@@ -12,6 +12,7 @@ import io.shardfence.protocol.env.OutdatedStateException;
 import io.shardfence.protocol.wire.RaftMessage;
 import io.shardfence.protocol.wire.WaitingGroup;
 import io.shardfence.protocol.wire.WaitingReplica;
+import io.shardfence.raft.log.StorageFormat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;

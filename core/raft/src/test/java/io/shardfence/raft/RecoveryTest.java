@@ -15,6 +15,8 @@ import io.shardfence.protocol.wire.RaftSignal;
 import io.shardfence.protocol.wire.RaftVoteReply;
 import io.shardfence.protocol.wire.RaftVoteRequest;
 import io.shardfence.protocol.wire.WaitingReplica;
+import io.shardfence.raft.host.RaftGroup;
+import io.shardfence.raft.log.Incarnations;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.RaftMessage;
+import io.shardfence.raft.log.LeadershipIds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

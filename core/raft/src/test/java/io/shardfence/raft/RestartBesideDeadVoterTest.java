@@ -3,6 +3,9 @@ package io.shardfence.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.fakes.FakeDisk;
+import io.shardfence.raft.context.PeerMonitor;
+import io.shardfence.raft.host.RaftGroup;
+import io.shardfence.raft.log.MembershipHistory;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

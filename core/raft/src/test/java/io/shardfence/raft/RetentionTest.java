@@ -3,6 +3,8 @@ package io.shardfence.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.protocol.env.DiskUsage;
+import io.shardfence.raft.context.DiskBudget;
+import io.shardfence.raft.snapshot.WriteAllowance;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

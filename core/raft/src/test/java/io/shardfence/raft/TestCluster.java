@@ -10,6 +10,8 @@ import io.shardfence.protocol.env.Tracer;
 import io.shardfence.protocol.wire.RaftBatch;
 import io.shardfence.protocol.wire.RaftMessage;
 import io.shardfence.protocol.wire.TokenRedemption;
+import io.shardfence.raft.host.RaftGroup;
+import io.shardfence.raft.recovery.ShutdownTokens;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;

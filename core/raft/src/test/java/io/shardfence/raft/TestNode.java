@@ -9,6 +9,8 @@ import io.shardfence.fakes.FakeStateStore;
 import io.shardfence.protocol.env.Endpoint;
 import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.wire.Envelope;
+import io.shardfence.raft.host.RaftGroup;
+import io.shardfence.raft.host.RaftHost;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

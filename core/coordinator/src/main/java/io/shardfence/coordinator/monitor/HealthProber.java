@@ -9,7 +9,7 @@ import io.shardfence.protocol.wire.GroupHealth;
 import io.shardfence.protocol.wire.HealthProbe;
 import io.shardfence.protocol.wire.HealthProbeReply;
 import io.shardfence.protocol.wire.Topology;
-import io.shardfence.raft.RaftHost;
+import io.shardfence.raft.host.RaftHost;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,7 +3,7 @@ package io.shardfence.coordinator.monitor;
 import io.shardfence.coordinator.state.CoordinatorProbe;
 import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.env.Environment;
-import io.shardfence.raft.RaftHost;
+import io.shardfence.raft.host.RaftHost;
 import java.util.Comparator;
 import java.util.List;
 import org.slf4j.Logger;

@@ -18,7 +18,7 @@ import io.shardfence.protocol.wire.VolumeMarker;
 import io.shardfence.protocol.wire.VolumeMessage;
 import io.shardfence.protocol.wire.WindowNotice;
 import io.shardfence.raft.DiskTrust;
-import io.shardfence.raft.RaftHost;
+import io.shardfence.raft.host.RaftHost;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;

@@ -9,7 +9,7 @@ import io.shardfence.protocol.wire.CopyState;
 import io.shardfence.protocol.wire.PrepareMove;
 import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.TableSpec;
-import io.shardfence.raft.RaftHost;
+import io.shardfence.raft.host.RaftHost;
 import io.shardfence.shard.context.ServerContext;
 import io.shardfence.shard.copy.CopyReceiver;
 import io.shardfence.shard.state.Copy;

@@ -4,7 +4,7 @@ import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.HealthProbe;
 import io.shardfence.protocol.wire.HealthProbeReply;
-import io.shardfence.raft.RaftHost;
+import io.shardfence.raft.host.RaftHost;
 import io.shardfence.shard.context.ServerContext;
 
 /** Probes the members of the shards that one {@link HealthProbe} names, and replies with their results in batches. */

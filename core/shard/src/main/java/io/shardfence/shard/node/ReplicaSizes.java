@@ -2,7 +2,7 @@ package io.shardfence.shard.node;
 
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.wire.ReplicaSize;
-import io.shardfence.raft.RaftHost;
+import io.shardfence.raft.host.RaftHost;
 import io.shardfence.shard.context.ServerContext;
 import java.util.List;
 import java.util.Map;

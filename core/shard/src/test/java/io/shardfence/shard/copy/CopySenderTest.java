@@ -15,7 +15,7 @@ import io.shardfence.protocol.wire.ExportStep;
 import io.shardfence.protocol.wire.MovePhase;
 import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.ShardEntryId;
-import io.shardfence.raft.RaftHost;
+import io.shardfence.raft.host.RaftHost;
 import io.shardfence.shard.context.Proposals;
 import io.shardfence.shard.node.ScriptedReplica;
 import io.shardfence.shard.node.ScriptedServer;

@@ -11,7 +11,7 @@ import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.ExportStep;
 import io.shardfence.protocol.wire.MovePhase;
 import io.shardfence.protocol.wire.ReplicaState;
-import io.shardfence.raft.RaftHost;
+import io.shardfence.raft.host.RaftHost;
 import io.shardfence.shard.context.Proposals;
 import io.shardfence.shard.node.ScriptedReplica;
 import io.shardfence.shard.node.ScriptedServer;

@@ -2,7 +2,7 @@ package io.shardfence.server.metrics;
 
 import io.shardfence.httpapi.ProtoTrees;
 import io.shardfence.protocol.wire.ResultCode;
-import io.shardfence.raft.RaftHost;
+import io.shardfence.raft.host.RaftHost;
 import io.shardfence.server.node.NodeContext;
 import io.shardfence.shard.node.ServerNode;
 import io.shardfence.shard.node.ShardView;

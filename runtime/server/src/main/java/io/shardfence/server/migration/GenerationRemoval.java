@@ -4,7 +4,7 @@ import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.StateStore;
 import io.shardfence.protocol.wire.RaftCheckpoint;
-import io.shardfence.raft.RaftHost;
+import io.shardfence.raft.host.RaftHost;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

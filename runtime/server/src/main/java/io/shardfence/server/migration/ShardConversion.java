@@ -7,7 +7,7 @@ import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.wire.GarbageRange;
 import io.shardfence.protocol.wire.ShardCheckpoint;
 import io.shardfence.raft.PrefixedStore;
-import io.shardfence.raft.RaftHost;
+import io.shardfence.raft.host.RaftHost;
 import io.shardfence.shard.state.ShardImporter;
 import java.nio.ByteBuffer;
 

@@ -7,7 +7,7 @@ import io.shardfence.config.NodeEntry;
 import io.shardfence.coordinator.CoordinatorNode;
 import io.shardfence.protocol.NodeHistory;
 import io.shardfence.protocol.wire.Topology;
-import io.shardfence.raft.RaftHost;
+import io.shardfence.raft.host.RaftHost;
 import io.shardfence.raft.volume.MarkerKeeper;
 import io.shardfence.routing.ClusterClient;
 import io.shardfence.shard.node.ServerNode;

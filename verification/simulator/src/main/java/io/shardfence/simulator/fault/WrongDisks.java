@@ -7,7 +7,7 @@ import io.shardfence.fakes.FakeTableFiles.Damage;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.WaitingReplica;
-import io.shardfence.raft.RaftHost;
+import io.shardfence.raft.host.RaftHost;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.Draws;
 import io.shardfence.simulator.cluster.SimulatedCluster;

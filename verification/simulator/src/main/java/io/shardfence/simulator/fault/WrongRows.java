@@ -3,7 +3,7 @@ package io.shardfence.simulator.fault;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.RowChecksums;
 import io.shardfence.protocol.env.KeyRange;
-import io.shardfence.raft.RaftHost;
+import io.shardfence.raft.host.RaftHost;
 import io.shardfence.simulator.cluster.SimulatedNode;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -1,0 +1,117 @@
+package io.shardfence.raft.recovery;
+
+import io.shardfence.protocol.wire.RaftAppliedState;
+import io.shardfence.protocol.wire.RaftRecoveryReply;
+import io.shardfence.protocol.wire.RaftRecoveryRequest;
+import io.shardfence.raft.context.HostContext;
+import io.shardfence.raft.host.RaftGroup;
+import io.shardfence.raft.log.BranchHistory;
+import io.shardfence.raft.log.LeadershipIds;
+import io.shardfence.raft.log.LogPosition;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Finds, from recovery answers, the logs with which this replica's cannot form a working group. They arise only from a rollback
+ * of disks. See journal/bugs/volumes-3.md.
+ */
+public final class LogConflicts {
+    private final RaftGroup group;
+    private final HostContext host;
+    private boolean hasServed;
+
+    public LogConflicts(RaftGroup group, HostContext host) {
+        this.group = group;
+        this.host = host;
+    }
+
+    /** A restore of volumes restarts every process, so an entry that a serving leader commits now is of the history after it. */
+    public void onCommit(long index) {
+        hasServed = hasServed
+                || (LeadershipIds.getTerm(group.log.getTerm(index)) == group.getTerm()
+                        && index > group.log.branches.getLatestIndex());
+    }
+
+    public void onContradiction() {
+        hasServed = false;
+    }
+
+    void addEntries(RaftRecoveryRequest.Builder request) {
+        request.setOwnCommit(describeOwnCommit());
+        if (!group.applier.hasState()) {
+            LogPosition base = group.log.getBasePosition();
+            request.getLogBaseBuilder().setIndex(base.index()).setTerm(base.term());
+        }
+    }
+
+    void addComparison(RaftRecoveryRequest request, RaftRecoveryReply.Builder reply) {
+        reply.setOwnCommit(describeOwnCommit()).setHasServed(hasServed);
+        if (group.state.initialized && lacksCommit(request.getOwnCommit())) {
+            reply.setLackedCommit(request.getOwnCommit());
+        }
+        if (lacksEntry(request.getLogBase())) {
+            reply.setLackedBase(request.getLogBase());
+        }
+    }
+
+    /** Returns the live peers for which the later of their log and this one lacks an entry that the other has committed, or cannot show that it has it. */
+    List<Integer> listDivergedNodes(Map<Integer, RaftRecoveryReply> answers) {
+        return answers.entrySet().stream()
+                .filter(answer -> host.peers.isAlive(answer.getKey()) && isDiverged(answer.getValue()))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    /** Returns whether this replica has no state, and none of {@code answers} shows a log that could produce one for it. */
+    boolean lacksSource(Collection<RaftRecoveryReply> answers) {
+        return !group.applier.hasState()
+                && answers.stream().allMatch(answer -> answer.hasLackedBase() && isInOwnLog(answer.getLackedBase()));
+    }
+
+    /** Returns the peer for whose history an operator may give up this replica's, or 0. */
+    int findRebuildSource(Map<Integer, RaftRecoveryReply> answers) {
+        boolean isStateLost = lacksSource(answers.values())
+                && group.getVoters().stream().allMatch(node -> node == host.nodeId || answers.containsKey(node));
+        return answers.entrySet().stream()
+                .filter(answer -> host.peers.isAlive(answer.getKey())
+                        && answer.getValue().getOwnCommit().getIndex() > 0
+                        && (isStateLost || hasWon(answer.getValue())))
+                .max(Comparator.comparing(answer -> Recovery.getPosition(answer.getValue())))
+                .map(Map.Entry::getKey)
+                .orElse(0);
+    }
+
+    private boolean hasWon(RaftRecoveryReply answer) {
+        return answer.getHasServed()
+                && isDiverged(answer)
+                && group.divergence.mayBeSameHistory(answer.getBranchesList());
+    }
+
+    private boolean isDiverged(RaftRecoveryReply answer) {
+        return Recovery.getPosition(answer).isAtLeast(group.log.getLastPosition())
+                ? (answer.hasLackedCommit() && isInOwnLog(answer.getLackedCommit()))
+                        || group.divergence.isUndecidable(answer.getBranchesList())
+                : lacksCommit(answer.getOwnCommit());
+    }
+
+    /** An answer may be about a log that a snapshot has replaced since. */
+    private boolean isInOwnLog(RaftAppliedState entry) {
+        return group.log.contains(entry.getIndex(), entry.getTerm());
+    }
+
+    private boolean lacksEntry(RaftAppliedState entry) {
+        return entry.getIndex() >= group.log.getBaseIndex() && !isInOwnLog(entry);
+    }
+
+    private boolean lacksCommit(RaftAppliedState committed) {
+        return lacksEntry(committed) || BranchHistory.contradicts(group.log.branches.getLatest(), committed);
+    }
+
+    private RaftAppliedState describeOwnCommit() {
+        return group.log.describeEntry(group.state.commitIndex).toBuilder()
+                .clearMembership()
+                .build();
+    }
+}

@@ -1,0 +1,277 @@
+package io.shardfence.raft.replication;
+
+import com.google.protobuf.ByteString;
+import io.shardfence.protocol.env.Lane;
+import io.shardfence.protocol.wire.RaftAppend;
+import io.shardfence.protocol.wire.RaftAppendReply;
+import io.shardfence.protocol.wire.RaftAppliedState;
+import io.shardfence.protocol.wire.RaftLeadership;
+import io.shardfence.protocol.wire.RaftMessage;
+import io.shardfence.protocol.wire.RaftProgress;
+import io.shardfence.raft.RaftProbe;
+import io.shardfence.raft.context.HostContext;
+import io.shardfence.raft.host.RaftGroup;
+import io.shardfence.raft.log.RaftLog;
+import io.shardfence.raft.recovery.Divergence;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Accepts the leader's entries, and acknowledges them with at most one reply in each turn. */
+public final class Follower {
+    private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
+
+    private final RaftGroup group;
+    private final HostContext host;
+    /** The log equals that of the present term's leader up to this index. */
+    private long receivedIndex;
+
+    private long acknowledgedIndex;
+    private long epoch;
+    private long readSequence;
+    private boolean replyDue;
+    private boolean heardSinceAudit;
+    /** That of the present term's leader, or 0. */
+    private long leadershipId;
+
+    private @Nullable RaftLeadership leadership;
+    /** The present term's leader lacks an entry that is committed here, or cannot show that it has them all. */
+    private boolean diverged;
+
+    public Follower(RaftGroup group, HostContext host) {
+        this.group = group;
+        this.host = host;
+    }
+
+    public void reset() {
+        receivedIndex = 0;
+        acknowledgedIndex = 0;
+        epoch = 0;
+        readSequence = 0;
+        replyDue = false;
+        leadershipId = 0;
+        leadership = null;
+        diverged = false;
+    }
+
+    /** Returns whether the present term's leader is known to lack the {@code committed} entry. */
+    public boolean contradictsLeader(RaftAppliedState committed) {
+        return leadership != null && Divergence.contradicts(leadership, leadershipId, committed);
+    }
+
+    /** Returns whether the log equals that of the present term's leader up to {@code index}. */
+    public boolean hasReceived(long index) {
+        return receivedIndex >= index && !isDiverged();
+    }
+
+    public void onAppend(int peer, RaftMessage message) {
+        long term = message.getTerm();
+        RaftAppend append = message.getAppend();
+        if (term == group.getTerm()
+                && (group.getLeaderRole() != null || (leadershipId != 0 && leadershipId != append.getLeadershipId()))) {
+            // One of them was elected by voters that recover --trust-disks had made forget the other.
+            LOG.warn("node {} ends term {} of group {}, which has two leaders", host.nodeId, term, group.id);
+            group.enterTerm(term + 1);
+        }
+        if (term < group.getTerm()) {
+            sendReply(peer, RaftAppendReply.newBuilder().setRejected(true));
+            return;
+        }
+        group.setLeader(peer);
+        heardSinceAudit = true;
+        leadershipId = append.getLeadershipId();
+        if (append.hasLeadership()) {
+            leadership = append.getLeadership();
+        }
+        if (isDiverged() || contradictsCommitted(append)) {
+            reportDivergence(append);
+            return;
+        }
+        if (leadership == null) {
+            sendRejection(peer, append);
+            return;
+        }
+        // Neither its entries nor its branches have shown that this leader has what is committed here.
+        boolean isUndecidable =
+                !hasReceived(group.state.commitIndex) && group.divergence.isUndecidable(leadership.getBranchesList());
+        if (!isUndecidable) {
+            readSequence = Math.max(readSequence, append.getReadSequence());
+        }
+        if (message.hasRetention()) {
+            group.retention.setNeeds(message.getRetention());
+        }
+        if (append.hasWithheldRowByteCount()) {
+            rebuildIfShrunk(append.getWithheldRowByteCount());
+        }
+        RaftLog log = group.log;
+        if (group.snapshotReceiver.isReplacingLog()) {
+            requestReply();
+        } else if (append.getPreviousIndex() < log.getBaseIndex()
+                || log.contains(append.getPreviousIndex(), append.getPreviousTerm())) {
+            acceptAppend(append);
+        } else if (isUndecidable && append.getStartsAtBase()) {
+            reportDivergence(append);
+        } else {
+            rejectAppend(peer, append);
+        }
+    }
+
+    public void onLogDurable() {
+        if (getDurableIndex() > acknowledgedIndex) {
+            requestReply();
+        }
+    }
+
+    public void requestReply() {
+        replyDue = true;
+        group.requestFlush();
+    }
+
+    public void flush() {
+        if (replyDue && group.getLeader() != 0) {
+            acknowledgedIndex = getDurableIndex();
+            sendReply(
+                    group.getLeader(),
+                    RaftAppendReply.newBuilder()
+                            .setEpoch(epoch)
+                            .setReceivedIndex(receivedIndex)
+                            .setDurableIndex(acknowledgedIndex));
+        }
+        replyDue = false;
+    }
+
+    /** Process heartbeats cannot show that the leader resigned or that its last message was lost, so this asks. */
+    public void onAudit() {
+        if (!heardSinceAudit && group.getLeader() != 0) {
+            group.send(
+                    group.getLeader(),
+                    Lane.CONTROL,
+                    group.createMessage()
+                            .setFollowerCommitIndex(group.state.commitIndex)
+                            .setProgress(describeProgress())
+                            .setRetention(group.retention.getNeeds()));
+        }
+        heardSinceAudit = false;
+    }
+
+    private void acceptAppend(RaftAppend append) {
+        RaftLog log = group.log;
+        long index = append.getPreviousIndex();
+        for (ByteString payload : append.getPayloadsList()) {
+            index++;
+            if (index >= log.getBaseIndex() && !log.contains(index, append.getEntryTerm())) {
+                group.writeEntry(index, append.getEntryTerm(), payload);
+            }
+        }
+        // Compacted entries are committed, so the leader has them too.
+        receivedIndex = Math.max(receivedIndex, Math.max(index, log.getBaseIndex()));
+        group.snapshotReceiver.onLogMatch();
+        epoch = Math.max(epoch, append.getEpoch());
+        group.commitThrough(Math.min(append.getCommitIndex(), receivedIndex), append.getMayDelayApply());
+        if (append.getNeedsReply() || (append.getPayloadsCount() > 0 && index <= log.getDurableIndex())) {
+            requestReply();
+        }
+    }
+
+    private void rejectAppend(int peer, RaftAppend append) {
+        host.hitProbe(RaftProbe.APPEND_REJECTED);
+        if (append.getStartsAtBase()) {
+            group.snapshotReceiver.onLogGap(append.getPreviousIndex());
+        }
+        sendRejection(peer, append);
+    }
+
+    private void sendRejection(int peer, RaftAppend append) {
+        RaftLog log = group.log;
+        long hintIndex =
+                Math.max(log.getBaseIndex(), log.findLastIndex(append.getPreviousIndex(), append.getPreviousTerm()));
+        sendReply(
+                peer,
+                RaftAppendReply.newBuilder()
+                        .setRejected(true)
+                        .setEpoch(append.getEpoch())
+                        .setHintIndex(hintIndex)
+                        .setHintTerm(log.getTerm(hintIndex)));
+    }
+
+    /** The entries that made the group smaller lie behind some that do not fit, so only a snapshot can free the space. */
+    private void rebuildIfShrunk(long leaderRowByteCount) {
+        long rowByteCount = group.applier.getRowByteCount();
+        long minGainBytes =
+                Math.min(rowByteCount / 10, host.stateStore.getDiskUsage().getMarginBytes());
+        if (host.checkOutOfSpace() && leaderRowByteCount < rowByteCount - minGainBytes) {
+            group.requestRebuild();
+        }
+    }
+
+    /** Acknowledges nothing, not even a read. A leader whose own history has lost thereby loses its quorum. */
+    private void reportDivergence(RaftAppend append) {
+        diverged = true;
+        group.conflicts.onContradiction();
+        receivedIndex = 0;
+        readSequence = 0;
+        if (append.hasRebuildFloor()) {
+            group.divergence.confirm(append.getRebuildFloor());
+        }
+        requestReply();
+    }
+
+    private boolean isDiverged() {
+        return diverged || group.divergence.isConfirmed();
+    }
+
+    /** Returns whether {@code append} shows another entry than this log has at an index that is committed here. */
+    private boolean contradictsCommitted(RaftAppend append) {
+        long previousIndex = append.getPreviousIndex();
+        long lastIndex = Math.min(previousIndex + append.getPayloadsCount(), group.state.commitIndex);
+        return differsAt(previousIndex, append.getPreviousTerm())
+                || (lastIndex > previousIndex && differsAt(lastIndex, append.getEntryTerm()))
+                || (append.hasLeadership() && contradictsLeader(group.log.describeEntry(group.state.commitIndex)));
+    }
+
+    private boolean differsAt(long index, long leadershipId) {
+        return index >= group.log.getBaseIndex()
+                && index <= group.state.commitIndex
+                && group.log.getTerm(index) != leadershipId;
+    }
+
+    private long getDurableIndex() {
+        return Math.min(receivedIndex, group.log.getDurableIndex());
+    }
+
+    private void sendReply(int peer, RaftAppendReply.Builder reply) {
+        reply.setReadSequence(readSequence)
+                .setDiverged(isDiverged())
+                .setRecovering(!group.recovery.hasEnoughAnswers() || (diverged && !group.divergence.isConfirmed()))
+                .setRecoveryComplete(group.recovery.isComplete() && !isDiverged());
+        group.send(
+                peer,
+                group.getAppendLane(),
+                group.createMessageWithIncarnations()
+                        .setProgress(describeProgress())
+                        .setAppendReply(reply));
+    }
+
+    private RaftProgress describeProgress() {
+        boolean behind = group.applier.isBehind();
+        RaftProgress.Builder progress = RaftProgress.newBuilder()
+                .setAppliedIndex(group.applier.getAppliedIndex())
+                .setFlushedIndex(group.retention.getCountedIndex())
+                .setLacksState(!group.applier.hasState())
+                .setCopiedFromNode(group.applier.getCopiedFromNode())
+                .setBehind(behind || (group.recovery.isComplete() && !group.recovery.hasAppliedRecoveredLog()))
+                .setOutOfSpace(host.checkOutOfSpace())
+                .setLogFull(behind && group.log.getUnappliedBytes() > host.budget.backlogBytes());
+        if (group.applier.getCompleteIndex() < group.applier.getAppliedIndex()) {
+            progress.setCompleteIndex(group.applier.getCompleteIndex());
+        }
+        if (isDiverged()) {
+            // Its indexes mean nothing in the leader's log.
+            progress.clearAppliedIndex().clearFlushedIndex().setLacksState(true).setBehind(true);
+        }
+        if (group.snapshotReceiver.needsSnapshot()) {
+            progress.setRebuild(group.snapshotReceiver.describeRebuild());
+        }
+        return progress.build();
+    }
+}

@@ -1,0 +1,137 @@
+package io.shardfence.raft.replication;
+
+import io.shardfence.protocol.wire.GroupHealth;
+import io.shardfence.protocol.wire.MemberHealth;
+import io.shardfence.protocol.wire.ReplicaState;
+import io.shardfence.raft.context.HostContext;
+import io.shardfence.raft.host.RaftGroup;
+import io.shardfence.raft.log.Payloads;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** Tells which members of a led group can acknowledge a write, from recent traffic or from an entry written for it. */
+public final class MemberProbes {
+    private static final long TIMEOUT_MS = 1_000;
+    private static final int MAX_PENDING_PROBES = 16;
+
+    private final Leader leader;
+    private final RaftGroup group;
+    private final HostContext host;
+    private final ArrayDeque<Probe> probes = new ArrayDeque<>();
+    private final Map<Integer, Long> unlinkedSinceMsByNode = new TreeMap<>();
+
+    private record Probe(long index, long deadlineMs, Consumer<GroupHealth> callback) {}
+
+    MemberProbes(Leader leader, RaftGroup group, HostContext host) {
+        this.leader = leader;
+        this.group = group;
+        this.host = host;
+    }
+
+    public GroupHealth describeMembers() {
+        return describeMembers(0);
+    }
+
+    /** An acknowledgement of a new entry cannot predate the call, and proves that the member's disk works. */
+    public void startProbe(Consumer<GroupHealth> callback) {
+        if (probes.size() < MAX_PENDING_PROBES && !leader.transfer.isActive()) {
+            leader.append(Payloads.NO_OP, null);
+            long timeoutMs = TIMEOUT_MS + 2 * host.peers.getMaxRoundTripMs(group.getVoters());
+            probes.add(new Probe(group.log.getLastIndex(), host.getNowMs() + timeoutMs, callback));
+        }
+    }
+
+    /** Returns whether another tick is needed. */
+    boolean onTick() {
+        while (!probes.isEmpty() && isFinished(probes.element())) {
+            Probe probe = probes.remove();
+            probe.callback().accept(describeMembers(probe.index()));
+        }
+        return !probes.isEmpty();
+    }
+
+    private boolean isFinished(Probe probe) {
+        return host.getNowMs() >= probe.deadlineMs()
+                || group.log.memberships.getNodes().stream()
+                        .allMatch(node -> getDurableIndex(node) >= probe.index() || !host.peers.isAlive(node));
+    }
+
+    private GroupHealth describeMembers(long requiredIndex) {
+        unlinkedSinceMsByNode.keySet().retainAll(group.log.memberships.getNodes());
+        GroupHealth.Builder health = GroupHealth.newBuilder()
+                .setGroup(group.id)
+                .setTerm(group.getTerm())
+                .addAllCommitWitnesses(group.log.memberships.getLatest().getCommitWitnessesList());
+        for (int node : group.log.memberships.getNodes()) {
+            MemberHealth.Builder member = MemberHealth.newBuilder()
+                    .setNode(node)
+                    .setVoter(group.getVoters().contains(node))
+                    .setState(getState(node, requiredIndex));
+            if (node != host.nodeId) {
+                member.setUnlinkedS((int) (measureUnlinkedMs(node) / 1000));
+                host.peers.getSuspectedPeers(node).stream()
+                        .filter(peer -> peer != host.nodeId && group.getVoters().contains(peer))
+                        .forEach(member::addSuspectedMembers);
+            }
+            Replicator replicator = leader.getReplicator(node);
+            member.setRecovered(replicator == null || replicator.isRecoveryComplete());
+            member.setCopiedFromNode(
+                    replicator == null
+                            ? group.applier.getCopiedFromNode()
+                            : replicator.getProgress().getCopiedFromNode());
+            if (member.getState() == ReplicaState.REPLICA_STATE_RECEIVING_SNAPSHOT) {
+                member.setRebuild(
+                        replicator == null
+                                ? group.snapshotReceiver.describeRebuild()
+                                : replicator.getProgress().getRebuild());
+                member.setAcknowledgesWrites(replicator != null
+                        && replicator.isRecoveryComplete()
+                        && (requiredIndex > 0 ? getDurableIndex(node) >= requiredIndex : replicator.hasCurrentLog()));
+            }
+            health.addMembers(member);
+        }
+        return health.build();
+    }
+
+    /** It counts from the first description in which the link was down, so it relies on the regular ones of the heartbeats. */
+    private long measureUnlinkedMs(int node) {
+        if (host.peers.isLinked(node)) {
+            unlinkedSinceMsByNode.remove(node);
+            return 0;
+        }
+        return host.getNowMs() - unlinkedSinceMsByNode.computeIfAbsent(node, unused -> host.getNowMs());
+    }
+
+    private ReplicaState getState(int node, long requiredIndex) {
+        Replicator replicator = leader.getReplicator(node);
+        if (!host.peers.isAlive(node)) {
+            return ReplicaState.REPLICA_STATE_UNREACHABLE;
+        } else if (host.peers.isDiskHung(node)) {
+            return ReplicaState.REPLICA_STATE_DISK_HUNG;
+        } else if (host.peers.declinesLeadership(node)) {
+            return ReplicaState.REPLICA_STATE_SHUTTING_DOWN;
+        } else if (host.peers.isDiskNearlyFull(node)) {
+            return ReplicaState.REPLICA_STATE_DISK_FULL;
+        } else if (replicator == null
+                ? !group.applier.hasUsableState()
+                : replicator.getProgress().hasRebuild() && replicator.isResponsive()) {
+            return ReplicaState.REPLICA_STATE_RECEIVING_SNAPSHOT;
+        } else if (replicator != null && !replicator.isRecoveryComplete()) {
+            return ReplicaState.REPLICA_STATE_RECOVERING;
+        } else if (!leader.isResponsive(node)) {
+            return ReplicaState.REPLICA_STATE_UNREACHABLE;
+        }
+        boolean isCurrent = requiredIndex > 0
+                ? getDurableIndex(node) >= requiredIndex
+                        && (replicator == null || !replicator.getProgress().getBehind())
+                : replicator == null || replicator.isCaughtUp();
+        return isCurrent ? ReplicaState.REPLICA_STATE_USABLE : ReplicaState.REPLICA_STATE_LAGGING;
+    }
+
+    private long getDurableIndex(int node) {
+        Replicator replicator = leader.getReplicator(node);
+        return replicator == null ? group.log.getDurableIndex() : replicator.getCountedIndex();
+    }
+}

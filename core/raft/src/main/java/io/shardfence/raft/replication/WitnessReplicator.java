@@ -1,0 +1,255 @@
+package io.shardfence.raft.replication;
+
+import io.shardfence.protocol.wire.RaftWitnessReply;
+import io.shardfence.protocol.wire.RaftWitnessRequest;
+import io.shardfence.raft.Quorums;
+import io.shardfence.raft.context.HostContext;
+import io.shardfence.raft.context.Stopwatch;
+import io.shardfence.raft.host.RaftGroup;
+import io.shardfence.raft.log.LogPosition;
+import io.shardfence.raft.log.Payloads;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader's side of commit witnesses. It sends them a position once a second, and at once while a voter is late. The
+ * position is always one that a majority of the voters holds durably: one that only a dead machine has would block a recovery.
+ */
+public final class WitnessReplicator {
+    /** A healthy last voter usually acknowledges within this time, so most commits involve no witness. */
+    private static final long HEDGE_DELAY_MS = 2;
+
+    private static final long SILENCE_TIMEOUT_MS = 3_000;
+
+    private final Leader leader;
+    private final RaftGroup group;
+    private final HostContext host;
+    private final Map<Integer, Witness> witnesses = new TreeMap<>();
+
+    /** The candidates that the last selection examined. The silent ones among them are preferred once they reply. */
+    private final Set<Integer> examinedCandidates = new TreeSet<>();
+
+    private long sentIndex;
+    private long sentReadSequence;
+    private boolean isHedgeScheduled;
+    private boolean isVoterLate;
+
+    WitnessReplicator(Leader leader, RaftGroup group, HostContext host) {
+        this.leader = leader;
+        this.group = group;
+        this.host = host;
+    }
+
+    /** It precedes the leader's first entry, so the start ids that are known now hold for all its entries. */
+    void start() {
+        group.witnessQuorum.listWitnesses().forEach(this::getWitness);
+    }
+
+    long getWitnessedIndex() {
+        return group.witnessQuorum.getValue(leader::getCountedIndex, node -> getWitness(node).index);
+    }
+
+    long getWitnessedReadSequence() {
+        return group.witnessQuorum.getValue(leader::getCountedReadSequence, node -> getWitness(node).readSequence);
+    }
+
+    boolean hasResponsiveQuorum() {
+        return group.witnessQuorum.isSatisfied(leader::isResponsive, this::isResponsive);
+    }
+
+    boolean isResponsive(int node) {
+        Witness witness = getWitness(node);
+        return !witness.isAwaited || witness.silence.measureMs(host.getNowMs()) < SILENCE_TIMEOUT_MS;
+    }
+
+    void flush() {
+        if (!group.witnessQuorum.hasWitnesses()) {
+            return;
+        }
+        isVoterLate = isVoterLate
+                && (group.witnessQuorum.getUnanimousValue(leader::getCountedIndex) < sentIndex
+                        || group.witnessQuorum.getUnanimousValue(leader::getCountedReadSequence) < sentReadSequence);
+        long index = getMajorityIndex();
+        long readSequence = getMajorityReadSequence();
+        if ((index <= sentIndex && readSequence <= sentReadSequence) || !awaitsWitness(index, readSequence)) {
+            return;
+        }
+        if (isVoterLate || !group.getVoters().stream().allMatch(leader::isResponsive)) {
+            sendToWitnesses();
+        } else if (!isHedgeScheduled) {
+            isHedgeScheduled = true;
+            host.scheduler.schedule(HEDGE_DELAY_MS, () -> onHedgeTimeout(index, readSequence));
+        }
+    }
+
+    private void onHedgeTimeout(long index, long readSequence) {
+        isHedgeScheduled = false;
+        if (group.getLeaderRole() != leader) {
+            return;
+        }
+        if (awaitsWitness(index, readSequence)) {
+            sendToWitnesses();
+        } else {
+            flush();
+        }
+    }
+
+    /** Repeats a request that may have been lost. Returns whether another tick is needed. */
+    boolean onTick() {
+        boolean isWaiting =
+                group.witnessQuorum.hasWitnesses() && awaitsWitness(getMajorityIndex(), getMajorityReadSequence());
+        if (isWaiting && !isHedgeScheduled) {
+            sendToWitnesses();
+        }
+        return isWaiting;
+    }
+
+    /** Finds silent witnesses, and brings one that has restarted on an old or empty disk up to date. */
+    public void onAudit() {
+        Set<Integer> nodes = group.witnessQuorum.listWitnesses();
+        nodes.addAll(examinedCandidates);
+        witnesses.keySet().retainAll(nodes);
+        sendRequest(nodes);
+        if (!nodes.isEmpty() || !listCandidates().isEmpty()) {
+            // The next tick selects the witnesses again.
+            group.requestFlush();
+        }
+    }
+
+    void onReply(int node, RaftWitnessReply reply) {
+        Witness witness = witnesses.get(node);
+        if (witness == null) {
+            return;
+        }
+        LogPosition position = new LogPosition(reply.getEntryTerm(), reply.getEntryIndex());
+        if (!group.log.getLastPosition().isAtLeast(position)) {
+            // It is of a history that an operator has given up, and only a position of a later term replaces it.
+            group.campaignAboveTerm(group.getTerm() + 1);
+            return;
+        }
+        witness.isAwaited = false;
+        witness.hasReplied = true;
+        witness.silence.reset();
+        if (witness.startId != reply.getStartId()) {
+            witness.startId = reply.getStartId();
+            witness.firstValidIndex = group.log.getLastIndex() + 1;
+        }
+        if (position.term() == leader.leadershipId && position.index() >= witness.firstValidIndex) {
+            witness.index = Math.max(witness.index, position.index());
+            witness.readSequence = Math.max(witness.readSequence, reply.getReadSequence());
+            leader.advanceCommitIndex();
+        } else if (group.log.getLastIndex() < witness.firstValidIndex
+                && !leader.transfer.isActive()
+                && awaitsWitness(getMajorityIndex(), getMajorityReadSequence())) {
+            leader.append(Payloads.NO_OP, null);
+        }
+        group.requestFlush();
+    }
+
+    /**
+     * Returns the first two candidates that reply, or none if there are fewer: a silent witness helps no recovery, and
+     * endangers commits. Returns null while a candidate has neither replied nor timed out.
+     */
+    @Nullable
+    List<Integer> selectWitnesses() {
+        examinedCandidates.clear();
+        List<Integer> selected = new ArrayList<>();
+        for (int node : listCandidates()) {
+            if (selected.size() < WitnessQuorum.WITNESS_COUNT) {
+                examinedCandidates.add(node);
+                if (!getWitness(node).hasReplied && !getWitness(node).isAwaited) {
+                    sendRequest(List.of(node));
+                }
+                if (isResponsive(node)) {
+                    selected.add(node);
+                }
+            }
+        }
+        if (selected.size() < WitnessQuorum.WITNESS_COUNT) {
+            return List.of();
+        }
+        selected.sort(null);
+        return selected.stream().allMatch(node -> getWitness(node).hasReplied) ? selected : null;
+    }
+
+    private List<Integer> listCandidates() {
+        List<Integer> candidates = host.witnessCandidates.apply(group.id);
+        if (candidates.isEmpty() || group.getVoters().size() < WitnessQuorum.MIN_VOTER_COUNT) {
+            return List.of();
+        }
+        List<Integer> excluded = group.getMembers();
+        excluded.addAll(group.getTarget().voters());
+        return candidates.stream().filter(node -> !excluded.contains(node)).toList();
+    }
+
+    private boolean awaitsWitness(long index, long readSequence) {
+        return index > group.state.commitIndex || (readSequence > 0 && readSequence > getWitnessedReadSequence());
+    }
+
+    /** Returns 0 until a majority holds an entry of this term. */
+    private long getMajorityIndex() {
+        long index =
+                Math.max(group.state.commitIndex, Quorums.getQuorumValue(group.getVoters(), leader::getCountedIndex));
+        return index >= leader.firstIndex ? index : 0;
+    }
+
+    private long getMajorityReadSequence() {
+        return leader.reads.hasRounds() ? Quorums.getQuorumValue(group.getVoters(), leader::getCountedReadSequence) : 0;
+    }
+
+    private void sendToWitnesses() {
+        isVoterLate = true;
+        sentIndex = getMajorityIndex();
+        sentReadSequence = Math.max(sentReadSequence, getMajorityReadSequence());
+        sendRequest(group.witnessQuorum.listWitnesses());
+    }
+
+    private void sendRequest(Collection<Integer> nodes) {
+        for (int node : nodes) {
+            Witness witness = getWitness(node);
+            witness.isAwaited = true;
+            witness.silence.measureMs(host.getNowMs());
+        }
+        long index = getMajorityIndex();
+        group.witnessQuorum.sendRequest(
+                nodes,
+                RaftWitnessRequest.newBuilder()
+                        .setRequestId(leader.leadershipId)
+                        .setImposesTerm(true)
+                        .setEntryIndex(index)
+                        .setEntryTerm(index == 0 ? 0 : leader.leadershipId)
+                        .setReadSequence(getMajorityReadSequence()));
+    }
+
+    private Witness getWitness(int node) {
+        return witnesses.computeIfAbsent(
+                node, unused -> new Witness(host.witnessStartIds.getOrDefault(node, 0L), group.log.getLastIndex() + 1));
+    }
+
+    private static final class Witness {
+        final Stopwatch silence = new Stopwatch();
+        long startId;
+
+        /**
+         * The first entry that was appended after {@code startId} was known. The witness may have lost its disk in that start,
+         * and only a majority's acknowledgement of such an entry shows that it has not forgotten a later term or incarnation.
+         */
+        long firstValidIndex;
+
+        long index;
+        long readSequence;
+        boolean isAwaited;
+        boolean hasReplied;
+
+        Witness(long startId, long firstValidIndex) {
+            this.startId = startId;
+            this.firstValidIndex = firstValidIndex;
+        }
+    }
+}

@@ -1,0 +1,144 @@
+package io.shardfence.raft.snapshot;
+
+import com.google.protobuf.ByteString;
+import io.shardfence.protocol.Protos;
+import io.shardfence.protocol.env.StoreSnapshot;
+import io.shardfence.protocol.wire.RaftOutgoingSnapshot;
+import io.shardfence.protocol.wire.RaftSnapshotOpen;
+import io.shardfence.protocol.wire.RaftSnapshotReply;
+import io.shardfence.protocol.wire.RaftSnapshotRequest;
+import io.shardfence.raft.RaftProbe;
+import io.shardfence.raft.context.HostContext;
+import io.shardfence.raft.host.RaftGroup;
+import io.shardfence.raft.log.Payloads;
+import io.shardfence.raft.replication.Leader;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Admits the requests for a group's snapshots. A snapshot holds only committed state, so any replica may send one. */
+public final class SnapshotSender {
+    private static final int MAX_ACTIVE_GROUPS_PER_HOST = 4;
+
+    private final RaftGroup group;
+    private final HostContext host;
+    private final SourceVerifier verifier;
+    private final Map<Integer, OutgoingSnapshot> snapshots = new TreeMap<>();
+
+    public SnapshotSender(RaftGroup group, HostContext host) {
+        this.group = group;
+        this.host = host;
+        verifier = new SourceVerifier(group, host);
+    }
+
+    /** Resumes a transfer of an earlier process, unless the group no longer has that state or a later one. */
+    public static void resumeTransfer(HostContext host, ByteString label, StoreSnapshot checkpoint) {
+        RaftOutgoingSnapshot record = Protos.parse(RaftOutgoingSnapshot.parser(), label.toByteArray());
+        RaftGroup group = host.groups.get(record.getGroup());
+        if (group == null
+                || !group.applier.hasUsableState()
+                || group.applier.getAppliedIndex() < record.getState().getIndex()
+                || group.snapshotSender.snapshots.containsKey(record.getReceiver())) {
+            checkpoint.close();
+            return;
+        }
+        host.hitProbe(RaftProbe.SNAPSHOT_RESUMED_BY_SOURCE);
+        group.snapshotSender.snapshots.put(
+                record.getReceiver(), OutgoingSnapshot.resumeSnapshot(record, checkpoint, group, host));
+        group.requestFlush();
+    }
+
+    public void onRequest(int node, RaftSnapshotRequest request) {
+        OutgoingSnapshot snapshot = snapshots.get(node);
+        if (snapshot == null || snapshot.id != request.getTransferId()) {
+            if (request.hasOpen() && admitRequest(node, request.getOpen())) {
+                snapshots.put(
+                        node,
+                        OutgoingSnapshot.createSnapshot(
+                                node, request.getTransferId(), isProofOnly(request.getOpen()), group, host));
+                group.requestFlush();
+            } else if (!request.hasEnd()) {
+                sendEnd(node, request.getTransferId());
+            }
+        } else if (request.hasEnd()) {
+            closeSnapshot(node);
+        } else {
+            snapshot.onRequest(request);
+        }
+    }
+
+    /** Returns whether another tick is needed. */
+    public boolean onTick() {
+        if (snapshots.isEmpty()) {
+            return verifier.onTick();
+        }
+        for (OutgoingSnapshot snapshot : List.copyOf(snapshots.values())) {
+            if (snapshot.isExpired() || !group.applier.hasUsableState()) {
+                closeSnapshot(snapshot.node);
+                sendEnd(snapshot.node, snapshot.id);
+            } else {
+                snapshot.startExports();
+            }
+        }
+        return true;
+    }
+
+    public void closeAll() {
+        verifier.reset();
+        List.copyOf(snapshots.keySet()).forEach(this::closeSnapshot);
+    }
+
+    /** One snapshot of a group at a time gives it another whole replica soonest. */
+    private boolean admitRequest(int node, RaftSnapshotOpen open) {
+        Leader leader = group.getLeaderRole();
+        if (leader != null && open.getRequiredIndex() == group.log.getLastIndex() + 1 && !group.isTransferring()) {
+            // The replica of an idle group is as far as this one, and discards its state only for a later one.
+            leader.append(Payloads.NO_OP, null);
+        }
+        OutgoingSnapshot earlier = snapshots.get(node);
+        if (earlier != null) {
+            // The receiver ends it if it has forgotten it. This request may also be the outdated one.
+            earlier.sendReply();
+        }
+        return group.applier.hasUsableState()
+                && (!open.getRequiresRecoveredSource() || group.recovery.hasAppliedRecoveredLog())
+                && (!open.getRequiresVerifiedSource() || requestVerification())
+                && group.applier.getAppliedIndex() >= open.getRequiredIndex()
+                && group.applier.getRowByteCount() <= open.getMaxRowByteCount()
+                && earlier == null
+                && !isActive()
+                && !host.isDiskHung()
+                && (isProofOnly(open)
+                        || host.groups.values().stream()
+                                        .filter(other -> other.snapshotSender.isActive())
+                                        .count()
+                                < MAX_ACTIVE_GROUPS_PER_HOST);
+    }
+
+    /** Such a request is from {@code IntactCopies}, which declines the offer. Any number of them share one flush. */
+    private static boolean isProofOnly(RaftSnapshotOpen open) {
+        return open.getRequiresRecoveredSource();
+    }
+
+    private boolean requestVerification() {
+        group.requestFlush();
+        return verifier.requestVerification();
+    }
+
+    private boolean isActive() {
+        return snapshots.values().stream().anyMatch(OutgoingSnapshot::isActive);
+    }
+
+    private void closeSnapshot(int node) {
+        OutgoingSnapshot snapshot = snapshots.remove(node);
+        if (snapshot != null) {
+            snapshot.close();
+        }
+    }
+
+    private void sendEnd(int node, long transferId) {
+        RaftSnapshotReply.Builder reply =
+                RaftSnapshotReply.newBuilder().setTransferId(transferId).setEnded(true);
+        group.send(node, group.getAppendLane(), group.createMessage().setSnapshotReply(reply));
+    }
+}
