@@ -14,12 +14,14 @@
     <module>core/coordinator</module>
     <module>core/shard</module>
     <module>core/routing</module>
-    <module>runtime/config</module>
-    <module>runtime/httpapi</module>
-    <module>runtime/transport</module>
+    <module>common/config</module>
+    <module>common/httpapi</module>
+    <module>common/transport</module>
+    <module>client/api</module>
+    <module>client/shaded</module>
     <module>runtime/storage</module>
     <module>runtime/server</module>
-    <module>client</module>
+    <module>runtime/tools</module>
     <module>runtime/backup</module>
     <module>cli</module>
     <module>verification/model</module>

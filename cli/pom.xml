@@ -20,7 +20,7 @@
     </dependency>
     <dependency>
       <groupId>io.shardfence</groupId>
-      <artifactId>shardfence-api</artifactId>
+      <artifactId>shardfence-tools</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

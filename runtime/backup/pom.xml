@@ -14,7 +14,7 @@
   <dependencies>
     <dependency>
       <groupId>io.shardfence</groupId>
-      <artifactId>shardfence-api</artifactId>
+      <artifactId>shardfence-tools</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -18,11 +18,11 @@
   </fileSets>
   <files>
     <file>
-      <source>../client/src/main/resources/io/shardfence/api/local/node-jvm.options</source>
+      <source>../runtime/tools/src/main/resources/io/shardfence/api/local/node-jvm.options</source>
       <outputDirectory>lib</outputDirectory>
     </file>
     <file>
-      <source>../client/src/main/resources/io/shardfence/api/local/coordinator-jvm.options</source>
+      <source>../runtime/tools/src/main/resources/io/shardfence/api/local/coordinator-jvm.options</source>
       <outputDirectory>lib</outputDirectory>
     </file>
   </files>

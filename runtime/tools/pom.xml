@@ -5,22 +5,13 @@
     <groupId>io.shardfence</groupId>
     <artifactId>shardfence-parent</artifactId>
     <version>0.7.0-SNAPSHOT</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
-  <artifactId>shardfence-api</artifactId>
+  <artifactId>shardfence-tools</artifactId>
   <dependencies>
     <dependency>
       <groupId>io.shardfence</groupId>
-      <artifactId>shardfence-httpapi</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.shardfence</groupId>
-      <artifactId>shardfence-routing</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.shardfence</groupId>
-      <artifactId>shardfence-transport</artifactId>
+      <artifactId>shardfence-api</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -1,0 +1,28 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.shardfence</groupId>
+    <artifactId>shardfence-parent</artifactId>
+    <version>0.7.0-SNAPSHOT</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>shardfence-api</artifactId>
+  <dependencies>
+    <dependency>
+      <groupId>io.shardfence</groupId>
+      <artifactId>shardfence-httpapi</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.shardfence</groupId>
+      <artifactId>shardfence-routing</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.shardfence</groupId>
+      <artifactId>shardfence-transport</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>
