@@ -39,7 +39,7 @@ Figures are of 0.5.0, unless they name another version.
 | Backup | The first backup after an upgrade, a recreation or the loss of all coordinators cannot notice a mount that is missing on every machine. |
 | Scale | The leader's ticks, `status` and the balancer visit all shards: with 10,000 an idle coordinator takes 15% of a core, and a turn up to 353 ms. Its TLS handshakes have no limit. |
 | Repair | The planner does not know which links work, so a replica that is cut off from its leader can get a successor that is cut off too. |
-| Recovery | A group of three still [waits](../docs/consensus.md) if a second replica crashes within 2 minutes of a silent death, or if one of three machines that each run a coordinator and a server stays off after all stopped. |
+| Recovery | A group of three still [waits](../docs/internals/consensus.md) if a second replica crashes within 2 minutes of a silent death, or if one of three machines that each run a coordinator and a server stays off after all stopped. |
 | Store | A long reader pins other ranges too if its changed rows do not fit twice. Opening a rebuilt replica scans metadata on the event loop. An ingestion waits for a compaction. Some aborts are followed by 300 MiB of compaction. |
 | Splits | Splitting 1.8 million chunks blocks the coordinator for 0.15 to 0.5 s. The mean chunk stays between 48 and 96 MiB. The reads that measure the halves go on under a hold. |
 | Backup | One write took 400 ms during `backup --output` at 400 shards; the cause is unknown. |
@@ -48,7 +48,7 @@ Figures are of 0.5.0, unless they name another version.
 
 ## Missed targets
 
-[Transfers](../docs/transfers.md#measured) and [benchmarks](../docs/benchmarks.md) have the figures, and [slow-pairs.md](decisions/slow-pairs.md) the bottlenecks.
+[Transfers](../docs/internals/transfers.md#measured) and [benchmarks](../docs/performance.md) have the figures, and [slow-pairs.md](decisions/slow-pairs.md) the bottlenecks.
 
 | Target | State |
 |---|---|
@@ -84,12 +84,12 @@ Since 0.4.0:
 - On one machine, write p99 during a move was 14 to 23 ms against 12 to 13, at the same rate.
 - A rebuild ingests one file at a time. 0.4.0 once repaired at 130 MiB/s where 0.5.0 reached 94, on links that measured faster.
 
-Since 0.5.0, the fixes have [cost](../docs/benchmarks.md#one-build-against-another) about a tenth of peak writes and a third of the moves of tiny chunks. In 0.6.0, before the log's second sync, that was 11% and 9%.
+Since 0.5.0, the fixes have [cost](../docs/performance.md#one-build-against-another) about a tenth of peak writes and a third of the moves of tiny chunks. In 0.6.0, before the log's second sync, that was 11% and 9%.
 
 Since 0.6.2, the safety fixes have [cost](decisions/cost-of-explicit-history.md) a quarter of the moves of tiny chunks, 49% more CPU time for moves of JSON rows, and 21% for imports.
 Stops among 400 processes took about 1 s, against 0.2 s before nodes were verified, on another saturated machine. On one machine the two builds took 1.75 and 0.99 s, once each. The cause is unknown.
 
-With 700 MiB of rows, a full backup takes about 40% more CPU time than in 0.6.2, and a repair 80% ([figures](../docs/benchmarks.md#jobs)). No job was shown to meet its targets for rate, CPU time or latency.
+With 700 MiB of rows, a full backup takes about 40% more CPU time than in 0.6.2, and a repair 80% ([figures](../docs/performance.md#jobs)). No job was shown to meet its targets for rate, CPU time or latency.
 
 ## Not built
 

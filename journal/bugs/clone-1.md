@@ -11,7 +11,7 @@ In 40 s, 22 of 42 `SET`s through the original failed, and `health` exited 3. No 
 **Wrong guess.** An earlier reading said that one process can acknowledge a write while the other votes without it, and that the group must agree on a process for each member. It already does: each takeover is a recovery with a new incarnation.
 The model now lets either of two processes get any message. Only the second cause, `vote-outlives-incarnation`, breaks it. Without it the model also held once with three terms (1.3 million states), five voters (1.9 million) and two restarts (5.1 million).
 
-**Fix.** A vote is refused if its incarnation ended before it was durable. The hello names the process, and `ProcessArbiter` lets the [listed address decide](../../docs/deployment.md#copies-of-a-node) between two.
+**Fix.** A vote is refused if its incarnation ended before it was durable. The hello names the process, and `ProcessArbiter` lets the [listed address decide](../../docs/operating/deployment.md#copies-of-a-node) between two.
 
 | Other option | Why not |
 |---|---|

@@ -17,7 +17,7 @@
 ## The remainder
 
 An expected-failure case showed it on real processes. One replica is down, a write is acknowledged by the other two, and they lose power before either has recorded its commit. One returns with an old disk, the other
-with damaged stores. The group resumes without the write. That is two wrong disks, which [the guarantees](../../docs/guarantees.md) exclude.
+with damaged stores. The group resumes without the write. That is two wrong disks, which [the guarantees](../../docs/concepts/guarantees.md) exclude.
 
 The three disks are then exactly those of a power cut in which the write had reached only the leader and was never acknowledged, beside **one** wrong disk. No rule can tell the two apart.
 The first fix resumed in both. Now both wait, because a wait costs only time.

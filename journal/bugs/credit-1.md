@@ -6,7 +6,7 @@
 In 420 s, 540,833 writes were acknowledged and 4,167 failed. A pipeline waits for its slowest write, so the clients fell from 20,000 to 700 writes a second.
 In a shorter run, each of 82 failures was `UNAVAILABLE shard 0 slows the writes to this chunk, ...`. Such a write is not applied, and can be retried.
 
-**Cause.** The [credit of a scan](ledger-1.md) begins when its chunk has grown by 1 MiB, and grants three quarters of what that copy sends. [The manual](../../docs/copies.md#changes-and-hot-rows)
+**Cause.** The [credit of a scan](ledger-1.md) begins when its chunk has grown by 1 MiB, and grants three quarters of what that copy sends. [The manual](../../docs/internals/copies.md#changes-and-hot-rows)
 describes that, and the error. But the scheduler serves the oldest copy first. A younger one that gets a file now and then does not count as queued for up to 32 s, and earns next to nothing.
 One sent 7 kB in 24 s. So writes fail although they are far below the server rate, and although slowing them does not help the copy that is sending.
 

@@ -15,6 +15,6 @@ A restart already did both, so no message is new. Nothing else of the file takes
 **Not chosen.** The leader could resend its topology to silent nodes, which needs no current file. But after a restore of volumes a [later coordinator](manual-1.md) would then
 push the discarded history to restored servers whose file does not list it. That was judged by reading.
 
-**Cost.** One thread, and one read of the file every 2 s. The node still needs the current file on its host, as [the procedure](../../docs/deployment.md#change-membership) asks.
+**Cost.** One thread, and one read of the file every 2 s. The node still needs the current file on its host, as [the procedure](../../docs/operating/deployment.md#change-membership) asks.
 
 **Tests.** `ClusterFileWatcherTest` and `CoordinatorLinksTest`. Only the finder's scripts ran the whole of it on real processes.

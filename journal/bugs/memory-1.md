@@ -14,7 +14,7 @@
 | Replicas that differ without a majority all serve, so a read depends on the leader | The scrub only counted the conflict. | **Fixed.** [The range is refused](../decisions/disputed-ranges.md). | `WrongRowTest`, `WrongRowProcessTest` |
 
 **What remains.** No complete fix exists: a bit can flip before the first check or after the last. And only a comparison shows a missing row, so a `GET` or a `snapshot` can still omit one. Reading each row from two replicas would
-close that, at twice the reads and a round trip for every request. The [manual](../../docs/scrub.md#limits) states both limits.
+close that, at twice the reads and a round trip for every request. The [manual](../../docs/operating/scrub.md#limits) states both limits.
 
 **Cost of the first three fixes.** One XXH64 of each key of a backup, snapshot, `SCAN` or salvage, on the thread that serves users. One lookup for each 16 KiB of an export, in the block that is already decoded. Neither was timed.
 A shard whose replicas all have a row at a wrong position now stops serving at a backup or `SCAN`, as it did at a copy.

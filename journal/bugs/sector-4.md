@@ -2,7 +2,7 @@
 
 A model testing power failures saw it on a disk without a free byte, also in 0.6.0. A model checking a record of clients' requests saw two such exits in a run with 24 full disks.
 
-[The manual](../../docs/disk-space.md) promised that a node stays up and goes on when space returns, without an exception for its start. The node exits 1 with `cannot open ...: No space left on device`.
+[The manual](../../docs/operating/disk-space.md) promised that a node stays up and goes on when space returns, without an exception for its start. The node exits 1 with `cannot open ...: No space left on device`.
 Started again with space, it had its rows. The systemd unit repeats the start every second.
 
 ## Cause

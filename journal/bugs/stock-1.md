@@ -1,6 +1,6 @@
 # stock-1: the example alerts missed a dead server while the coordinator leader changed
 
-**Found by** a model that ran Prometheus with `docs/alerts.yaml`, beside a step-down every 3 s. In 330 s `ShardfenceNoSpareReplica` never fired, and `ShardfenceNoCoordinatorLeader` did.
+**Found by** a model that ran Prometheus with `docs/operating/alerts.yaml`, beside a step-down every 3 s. In 330 s `ShardfenceNoSpareReplica` never fired, and `ShardfenceNoCoordinatorLeader` did.
 
 **Cause.** Only the node that led at the instant of its scrape exported the cluster's metrics. Prometheus staggers its targets, so 41 of 105 queries found none, and each gap restarted the rule's `for` period.
 

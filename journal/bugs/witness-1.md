@@ -8,7 +8,7 @@ It flipped one bit of the name `rocksdb.merge.operands` in a moved table file th
 |---|---|---|
 | 2 | In the name | In both runs the server exited 1 with `properties unsorted. The data directory is corrupt`, and again after each of two restarts. Its intact peer had no quorum. |
 | 3 | In the name | In one run, the server moved its stores to `damaged/` and rebuilt every replica. |
-| 2 | In a value of the same block | Only that shard's replica stopped, and was rebuilt within a second, as [the manual](../../docs/scrub.md#findings) promises. |
+| 2 | In a value of the same block | Only that shard's replica stopped, and was rebuilt within a second, as [the manual](../../docs/operating/scrub.md#findings) promises. |
 
 In a sweep over three small files, 24 single-bit flips had this effect, all in the ingested file. No flip or truncation gave a wrong row.
 

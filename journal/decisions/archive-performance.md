@@ -1,6 +1,6 @@
 # Making the archive workload fast
 
-The current figures are in [docs/benchmarks.md](../../docs/benchmarks.md). The runs here are the `archive` shape with phases of
+The current figures are in [docs/performance.md](../../docs/performance.md). The runs here are the `archive` shape with phases of
 8 to 20 s, on 20 cores of a 32-core AMD EPYC virtual machine. Other jobs used the remaining cores and the disk, at load
 averages of 45 to 160. Each line is one run, so trust only large differences. With under 100 commands, p99 is the maximum.
 

@@ -60,7 +60,7 @@ Every backup was exported and equalled the model. A full 8 MiB repository gave e
 
 ## On separate machines
 
-docs/backup.md has the setup and the present figures. These are single runs, not alternated, so only large differences count.
+docs/operating/backup.md has the setup and the present figures. These are single runs, not alternated, so only large differences count.
 
 | Full backup of 8 GiB from six servers | Time | Write p99 before, ms | During | Young collections on an uploading server |
 |---|---|---|---|---|

@@ -13,7 +13,7 @@ A model that wrote none of this code read it, ran it, and reviewed the changes o
 ### A throttled rebuild can start over for ever
 
 `WriteAllowance` forgives the bytes beyond the allowance at each progress, so that writes never stop. Some writes thus pass in each tick of 50 ms, however slow the transfer is.
-If those alone fill the log's budget before the transfer ends, it starts over, each time with throttled writes. No row is wrong, and the old replica stays. The class is as in 0.6.2, and `docs/placement.md` says to raise `--server-rate`.
+If those alone fill the log's budget before the transfer ends, it starts over, each time with throttled writes. No row is wrong, and the old replica stays. The class is as in 0.6.2, and `docs/concepts/placement.md` says to raise `--server-rate`.
 
 To see it, set `FakeStoreFiles.CHANGE_ODDS` to 4 and run `SnapshotTest.newMemberJoinsAlthoughWritesOutranItsFirstTransfer`: 66 attempts in 400 simulated seconds, and none ends. With today's value its last attempt has logged 32,754 of 32,768 bytes shortly before its end.
 

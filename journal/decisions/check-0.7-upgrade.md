@@ -1,6 +1,6 @@
 # Check of rolling upgrades and of the parallel CI in 0.7.0
 
-A model that wrote neither followed `docs/upgrades.md` on real processes with TLS and three zones. The second release had the three edits of
+A model that wrote neither followed `docs/operating/upgrades.md` on real processes with TLS and three zones. The second release had the three edits of
 `NextRelease`. Two RESP clients wrote and read new keys, half of them gated, and every acknowledged row was read at the end. A gated row had to show
 the old behaviour before the finalization began, and the new one after it returned. Each scenario ran once, from a script that is not in the repository.
 

@@ -10,7 +10,7 @@ CI runs fresh seeds, so a stricter check that fails without a fault of the produ
 | The final writes could end `UNKNOWN` for any reason, such as a shard that never answers | Only an evicted record is accepted. | No other `UNKNOWN` in the 5,000 runs below |
 | The black-box check `order` let several `DEL`s share one unknown `SET` | Each `SET` applies once. One that a `GET` read is left to it, and the others are interchangeable. | It agrees with the exhaustive search on 30,000 random histories. The test had excused that difference. |
 | A retry could succeed after `invalid` | [Removed in 0.6.0](../bugs/stalls-10.md). `CommandCheck` still counts an `invalid` command as not executed, which is what the status means. | `ControlHistoryTest.rejectsAnotherOutcomeAfterInvalid` |
-| Seeded runs omitted store replacement | Half of the seeds have had it since 0.6.0. | [Simulation](../../docs/simulation.md) |
+| Seeded runs omitted store replacement | Half of the seeds have had it since 0.6.0. | [Simulation](../../docs/internals/simulation.md) |
 
 ## Kept
 
@@ -25,6 +25,6 @@ CI runs fresh seeds, so a stricter check that fails without a fault of the produ
 | One wrong server at a time, and `--trust-disks` only on intact disks | No | These are the limits of promise 9. |
 | Seeded corruption is always detected | No | A flipped bit of a row is a seeded fault, which [row checksums](row-checksums.md) must hide. A missing row gives "not found", which the checker would rightly report, so `WrongRowTest` scripts it. |
 | A stop may take 31 s | No | The caller's clock includes the transit of the request and the reply. |
-| No repository, RocksDB, RESP or HTTP | No | They use real threads and I/O. [Other checks](../../docs/verification.md) cover them. |
+| No repository, RocksDB, RESP or HTTP | No | They use real threads and I/O. [Other checks](../../docs/internals/verification.md) cover them. |
 | `findsLostEntryWithoutRecoveryRule` skips seeds that stall | No | It plants a bug and must find a lost entry, so it hides no fault of the product. |
 | With `--cluster`, the checks cannot see a store replacement | No | They have no access to the nodes' logs, and another tool injects the faults. The local scenarios check it. |

@@ -12,7 +12,7 @@ the protocol's version did not describe behaviour. Three things stood in the way
 
 ## The design
 
-[Upgrades](../../docs/upgrades.md) describes it. One number is the cluster version and the directory format. A shard's version is in
+[Upgrades](../../docs/operating/upgrades.md) describes it. One number is the cluster version and the directory format. A shard's version is in
 its fence, so it changes at one index. A node's **active version** is the highest that it has seen anywhere, and gates files and messages.
 
 ## Options

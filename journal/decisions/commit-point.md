@@ -13,7 +13,7 @@ every few seconds, so there must be one place at which "committed" and "stopped"
 | A new leader rediscovers moves by asking the shards | Reasoning: one silent shard makes it either wait for ever or guess. `memory-only-drain` models the guess and breaks `SnapshotsAreComplete`. | rejected |
 | The donor or the recipient decides | Reasoning: a stop would then have to reach every shard, and not only those of committed moves. | rejected |
 | A lock that every move transaction checks | FoundationDB's `checkMoveKeysLock` reads the lock's owner inside the transaction and throws on a conflict. It needs transactions that span the ownership metadata. | the closest; a single log gives the same order |
-| Holds, aborts and commits are entries of one log, checked when applied | Holds in every search of `docs/model.md`. | chosen |
+| Holds, aborts and commits are entries of one log, checked when applied | Holds in every search of `docs/internals/model.md`. | chosen |
 
 ## What the log alone does not give
 

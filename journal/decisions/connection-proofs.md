@@ -11,7 +11,7 @@ Every attempt and confirmation carries a logical time after which its client was
 
 - While each poll empties a socket that has no backlog, the router's adopted times are such times.
 - The poll that reads a backlog, or the turn that stops reading, copies the adopted times. The caller is provisionally abandoned, and its attempts carry the copy. Without a conflict they pass at once.
-- A refused write is sent again without any time, so it waits in its key's queue. `CloseDetector` then copies the times again, obtains [a proof](../../docs/guarantees.md#closes-behind-a-backlog), and confirms with that copy.
+- A refused write is sent again without any time, so it waits in its key's queue. `CloseDetector` then copies the times again, obtains [a proof](../../docs/concepts/guarantees.md#closes-behind-a-backlog), and confirms with that copy.
 - A conflict with another connection of the same router takes the same path.
 
 No message and no rule of a shard changed. The stall counter, the suspension, the 1.5 s and the disconnect after a pause are deleted.

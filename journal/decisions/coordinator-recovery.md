@@ -3,7 +3,7 @@
 **Problem.** Coordinators that had lost a decision logged a permanent rollback, whose only remedy was to copy every row into a new cluster: 100 TB for the loss of a few megabytes. Empty coordinators had to be
 bootstrapped again, knew no added shard ([bootstrap-1](../bugs/bootstrap-1.md)), and could not admit an emptied server (bootstrap-2). Yet every fact that safety needs is also on the shards.
 
-**Design.** [The manual](../../docs/coordinator-recovery.md) has the steps. The coordinators' leader drives them, and logs a beginning, the map in parts and an end, so the simulator runs the same code and a failover
+**Design.** [The manual](../../docs/operating/coordinator-recovery.md) has the steps. The coordinators' leader drives them, and logs a beginning, the map in parts and an end, so the simulator runs the same code and a failover
 continues by itself. The command only asks and waits.
 
 | Choice | Rejected | Why |

@@ -4,7 +4,7 @@
 Five known issues stayed open ([manual-1 and manual-2](../bugs/manual-1.md), [bootstrap-3](../bugs/bootstrap-3.md), [founder-1](../bugs/founder-1.md), [operator-10](../bugs/operator-10.md)), each with a proof that no fix exists.
 The proofs assumed that a server must serve after a cold start without asking anyone, that a cluster must form beside an absent server, and that a shard may take data before all its founders have recovered. This design gives up those three.
 
-[The manual](../../docs/histories.md) has the rules. This file has the choices.
+[The manual](../../docs/concepts/histories.md) has the rules. This file has the choices.
 
 ## Where the id lives
 

@@ -1,6 +1,6 @@
 # The figures of version 0.2.0
 
-These were the manual's figures for 0.2.0. [Benchmarks](../../docs/benchmarks.md) has the current ones.
+These were the manual's figures for 0.2.0. [Benchmarks](../../docs/performance.md) has the current ones.
 
 ## Figures
 
@@ -59,7 +59,7 @@ On `large-map` the target is at most twice the p99 of `archive`. A silent leader
 | A coordinator's live heap | 18 MiB; 49 MiB on `large-map` | 256 MiB | Met |
 | An idle server's resident memory | 147 MiB with 75 replicas, just after the start; 668 MiB at the end of the run | 200 MiB with 3 | Met |
 
-The `peer` targets are [below](#compared-with-mongodb-and-valkey), and those for many machines in [Scaling](../../docs/scaling.md).
+The `peer` targets are [below](#compared-with-mongodb-and-valkey), and those for many machines in [Scaling](../measurements/scaling.md).
 
 ### Why targets are missed
 

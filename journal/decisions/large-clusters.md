@@ -3,7 +3,7 @@
 ## Problem
 
 With ten shards for each of 1,000 servers, a topology has about 600 kB. Each change sent it whole to every server, so placement could change only every 10 s. Each shard sent its own report
-to each coordinator every second, and got its own health probe. `simulate --scale` was written to measure this. [The manual](../../docs/scaling.md#in-the-simulator) has its present figures.
+to each coordinator every second, and got its own health probe. `simulate --scale` was written to measure this. [The manual](../measurements/scaling.md#in-the-simulator) has its present figures.
 
 ## Changes
 

@@ -85,7 +85,7 @@ and raised the ratio under stalls from 1.26 to 1.58.
 | Before that change | 39 | 28% | 1.50, 2.41 |
 | After | 43 | 30% | 1.36, 1.83 |
 
-`docs/transfers.md` has the other phases of the second run. **The target of 60% is missed**, as are 80% without users, 5 CPU-seconds a GiB, and a longest write of 100 ms (85 to 225).
+`docs/internals/transfers.md` has the other phases of the second run. **The target of 60% is missed**, as are 80% without users, 5 CPU-seconds a GiB, and a longest write of 100 ms (85 to 225).
 That rebalance ran at about 60 MiB/s for 30 s, and took 19 s for its last fifth; the cause of that tail is not established. Later rebalances of the same processes were faster, so
 the ratios of `stops` and `step-down` to it (1.26 and 1.49) flatter them. Even without any rate, 1 MiB windows gave at most 85 MiB/s, at 2.6 times the p99. So more needs fewer CPU-seconds a byte, not another control law.
 

@@ -85,7 +85,7 @@ direct buffers cost nothing. Half of it was the codec. Exporting random rows, si
 | ZSTD level -1 (chosen) | 4.4 | 0.22 |
 | ZSTD level 1 | 6.6 | 0.17 |
 
-The figures of whole clusters in docs/storage.md were taken with level 1.
+The figures of whole clusters in docs/internals/storage.md were taken with level 1.
 
 ## Direct reads
 

@@ -11,7 +11,7 @@ the memtable insert and the copy into the write-ahead log, and each entry is wri
 - **RocksDB** (`log_store: rocksdb`): manual WAL flush, `flushWal(true)` on the group-commit thread, range deletions
   for compaction.
 - **Segmented** (the default): one append-only log for all groups. The event loop only assigns offsets; the
-  group-commit thread copies, checksums, writes and syncs. Files are recycled. [formats.md](../../docs/formats.md) has the layout.
+  group-commit thread copies, checksums, writes and syncs. Files are recycled. [formats.md](../../docs/reference/formats.md) has the layout.
 
 The RocksDB store has since been deleted; commit fc18e95 has it, and its benchmark.
 

@@ -10,8 +10,8 @@ An audit of 0.5.0 found limits that were added to the manual after a run had fai
 | Empty the directory of a node that returns after `recover --trust-disks`. | [Fixed](diverged-logs.md): it is rebuilt. |
 | Give `--full` after a restore of volumes or `recover --trust-disks`. | [Fixed](shard-history.md): each shard decides. |
 | Check `health` before and after volume snapshots. | [Fixed](members-under-a-hold.md): `hold-while` exits 3. |
-| Restore the last backup, and import the salvaged rows over it. | Replaced by [a procedure](../../docs/scrub.md#salvage) that brings back no deleted row. |
-| A lagging replica takes an unverified snapshot beside an absent voter. | Fixed: it [keeps its rows](../../docs/scrub.md#limits) until the source is verified. |
+| Restore the last backup, and import the salvaged rows over it. | Replaced by [a procedure](../../docs/operating/scrub.md#salvage) that brings back no deleted row. |
+| A lagging replica takes an unverified snapshot beside an absent voter. | Fixed: it [keeps its rows](../../docs/operating/scrub.md#limits) until the source is verified. |
 | A closed connection's first commands, or those of a short pause, can run late. | [Fixed](../bugs/clients-5.md). A delay before the router is [wire-1](../bugs/wire-1.md), and a hidden close [wire-2](../bugs/wire-2.md). |
 | A half-closed script's writes can fail, and `close_notify` loses replies. | Fixed: [clients-6](../bugs/clients-6.md), [clients-10](../bugs/clients-10.md). |
 | A resent write is a second write. | [resend-1](../bugs/resend-1.md) |

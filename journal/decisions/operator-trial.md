@@ -52,7 +52,7 @@ was 25 ms when last measured, some commits earlier.
 
 ## Commands at scale
 
-`docs/benchmarks.md` has the figures. No short command grew measurably from 1.8 to 18 million chunks. `drain` grows
+`docs/performance.md` has the figures. No short command grew measurably from 1.8 to 18 million chunks. `drain` grows
 with the chunks that it moves, and `SCAN` took 2.2 to 2.5 times as long.
 
 The worst gap was `history`. Spreading 1.8 million chunks from 100 over 400 shards makes 1.35 million changes. With

@@ -8,7 +8,7 @@
 
 async-profiler on a busy machine gave shares. A quiet 32-core virtual machine gave rates, with each thread's CPU time, the disk's counters and the collector's pauses for each phase.
 Phases lasted 4 to 6 s after 15 s of warm-up, and all runs passed their promise checks. **Each row is one run, so differences below 10% are not established.** The runs under one letter shared a machine.
-Runs that lost more than a core to the host are marked. [Benchmarks](../../docs/benchmarks.md) has the alternating runs of the result.
+Runs that lost more than a core to the host are marked. [Benchmarks](../../docs/performance.md) has the alternating runs of the result.
 
 The loops' profile is flat, and has nearly the same shape in 0.2.0 and 0.4.0: a quarter is system calls, and a quarter applies entries. The one plain difference is cached store lookups, 11% against 5%.
 

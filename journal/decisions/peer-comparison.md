@@ -5,7 +5,7 @@
 The first `peer` workload was not comparable with the peers. It put 12 replicas into 3 processes, so each event loop applied every
 write, where the peers run 12 processes. It moved data by reshards, which copy a whole range as one stream whatever the chunk size.
 It now has 12 servers, and times the balancer from two shards to four (`until_balanced`). The results are in
-[docs/benchmarks.md](../../docs/benchmarks.md).
+[docs/performance.md](../../docs/performance.md).
 
 ## The two comparisons
 

@@ -192,6 +192,6 @@ since the baseline needed no change of the Promela sources (by reading):
 | Election order, repeated answers to pre-votes | The model has no timers or pre-votes. |
 | Copy window and pacing, the followers' warm-up of a term | They change when actions happen. The warm-up sends and proposes nothing. |
 | Checkpoints prepared over several turns | The last turn still saves every group that has changed. |
-| The rollback guard, versioned membership changes | They only refuse more. `docs/model.md` lists them as left out. |
+| The rollback guard, versioned membership changes | They only refuse more. `docs/internals/model.md` lists them as left out. |
 
 By reasoning, no seed spreads a checkpoint over several turns, because simulated time stands still within a turn.

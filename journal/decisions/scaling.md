@@ -1,6 +1,6 @@
 # Scaling to 400 and 1,000 machines
 
-The figures and method are in [docs/scaling.md](../../docs/scaling.md). This page has what broke on the way, in order.
+The figures and method are in [journal/measurements/scaling.md](../measurements/scaling.md). This page has what broke on the way, in order.
 
 ## Cheap checks first
 

@@ -17,7 +17,7 @@ The donor still has every row of an uncommitted copy, so none of this waiting wa
 
 ## Design
 
-[The manual](../../docs/copies.md#table-files) has the rules. The choices behind them:
+[The manual](../../docs/internals/copies.md#table-files) has the rules. The choices behind them:
 
 **The confirmation is an empty batch.** The last file leads to the cursor `awaits_confirmation`, and the donor at once sends a batch from there to
 `scan_complete`, which the recipient's leader holds until the reports are in. Catching up, the freeze, the coordinator and trace validation already

@@ -26,7 +26,7 @@ All by reading, unless a test is named.
 | A server that hears the coordinators but no other server is not repaired | True, and [fixed](../bugs/partition-1.md). |
 | An idle server's hung disk is not repaired | It shows at the next write, and `health` writes to every group. |
 | The page showed a healthy removal as degraded, and a rebuild with more bytes than its total | Both were fixed before. `ReplicaStatusTest.removalOfAHealthyServerIsNeverAProblem` covers the first. `NodeRemovals` derives the bytes done from the total, and `RebuildText` stops at 99%. |
-| A drain still follows its rule | By reading, no fault: [that is the design](final-placement.md), and [the manual](../../docs/balancer.md) promises it. A drain without room under its rule is [rejected](../bugs/stalls-8.md). |
+| A drain still follows its rule | By reading, no fault: [that is the design](final-placement.md), and [the manual](../../docs/concepts/balancer.md) promises it. A drain without room under its rule is [rejected](../bugs/stalls-8.md). |
 | [stalls-5](../bugs/stalls-5.md) remains if the donor's leaders keep restarting | True while a pass over the changed keys outlasts every leader's process. The fix is an index of changes by number, which costs each write a record and needs a new format. A cheaper one, generations of changed keys, was built and dropped: a simulation with 3,000 changed keys and a restart every 3 s committed after 105 s without it, and 92 s with it. |
 
 ## Contradictions in the manual

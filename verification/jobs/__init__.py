@@ -1,1 +1,1 @@
-"""The benchmark of jobs on six servers: see docs/benchmarks.md."""
+"""The benchmark of jobs on six servers: see docs/performance.md."""

@@ -16,7 +16,7 @@ BATCH_SIZE = 100
 VALUE = "v" * 256
 CLOSED_LOOP_CONNECTIONS = 48  # For each process, with one batch in flight on each.
 OPEN_LOOP_CONNECTIONS = 120  # Enough to exceed the 65,536 pending operations of a router, at 1,024 each.
-MEMORY_LIMIT_MIB = 3072  # The 2 GiB heap, and the memory outside it that docs/deployment.md lists.
+MEMORY_LIMIT_MIB = 3072  # The 2 GiB heap, and the memory outside it that docs/operating/deployment.md lists.
 
 
 async def drive_connection(

@@ -18,7 +18,7 @@ class ManualTest {
     private static final Pattern RELATIVE_LINK = Pattern.compile("]\\(([^):#]*)(?:#([^)]+))?\\)");
 
     static List<Path> listPages() throws IOException {
-        try (Stream<Path> files = Files.list(CHECKOUT.resolve("docs"))) {
+        try (Stream<Path> files = Files.walk(CHECKOUT.resolve("docs"))) {
             return Stream.concat(Stream.of(CHECKOUT.resolve("README.md")), files)
                     .filter(file -> file.toString().endsWith(".md"))
                     .toList();

@@ -35,7 +35,8 @@ class UsageTest {
 
     @Test
     void referenceNamesEveryCommand() throws IOException {
-        String reference = Files.readString(Path.of(System.getProperty("shardfence.checkout"), "docs", "cli.md"));
+        String reference =
+                Files.readString(Path.of(System.getProperty("shardfence.checkout"), "docs/reference/cli.md"));
 
         assertThat(listCommands()).allSatisfy(command -> assertThat(reference).contains("`" + command));
     }

@@ -203,7 +203,7 @@ class BackupRestoreTest {
 
     @Test
     void documentedNightlyScriptWorksWithOneServerDead() throws Exception {
-        String page = Files.readString(Path.of(System.getProperty("shardfence.checkout"), "docs", "backup.md"));
+        String page = Files.readString(Path.of(System.getProperty("shardfence.checkout"), "docs/operating/backup.md"));
         int start = page.indexOf("#!/usr/bin/env bash");
         Path script =
                 Files.writeString(directory.resolve("nightly"), page.substring(start, page.indexOf("```", start)));

@@ -25,7 +25,7 @@ class PaymentsApplicationTest {
 
     @Test
     void ledgerIsExactDuringReshardsAndLeaderChanges() throws Exception {
-        String expected = Files.readString(Path.of("../docs/payments.md"))
+        String expected = Files.readString(Path.of("../docs/concepts/payments.md"))
                 .split("```text\n", -1)[1]
                 .split("```", -1)[0];
         String port = "" + cluster.getFirstServer().respPort();
@@ -37,7 +37,8 @@ class PaymentsApplicationTest {
         });
         try {
             for (int merchant = 0; !faults.isDone(); merchant++) {
-                assertThat(Tools.runProgram("redis-py", List.of("../docs/payments.py", port, "m" + merchant), ""))
+                assertThat(Tools.runProgram(
+                                "redis-py", List.of("../docs/concepts/payments.py", port, "m" + merchant), ""))
                         .isEqualTo(expected);
             }
         } finally {

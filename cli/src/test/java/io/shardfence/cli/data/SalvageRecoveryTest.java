@@ -18,7 +18,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Follows the procedure of docs/scrub.md, and then loses one node after another. */
+/** Follows the procedure of docs/operating/scrub.md, and then loses one node after another. */
 class SalvageRecoveryTest {
     @RegisterExtension
     static final TestCluster NEW_CLUSTER = new TestCluster(new LocalClusterOptions(

@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Sends the same seeded commands to a cluster and to Valkey, and compares the replies. An error may add an explanation to
- * Valkey's text. The commands avoid only the differences that docs/data-api.md lists.
+ * Valkey's text. The commands avoid only the differences that docs/reference/data-api.md lists.
  */
 @Timeout(300)
 class ValkeyDifferentialTest {

@@ -32,7 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Follows docs/deployment.md with real processes on loopback. */
+/** Follows docs/operating/deployment.md with real processes on loopback. */
 @Timeout(300)
 class SecureClusterTest {
     private static final String HOST = "127.0.0.1";

@@ -28,7 +28,7 @@ class MetricsTest {
         assertThat(leaderText)
                 .contains("shardfence_hold_age_seconds{acknowledged=\"true\",hold=\"nightly\",stop_id=\"quote\\\"d\"}")
                 .contains("shardfence_job_remaining_chunks{job_id=\"empty-1\",kind=\"drain\",state=\"paused\"} 4");
-        Path alerts = Path.of(System.getProperty("shardfence.checkout"), "docs", "alerts.yaml");
+        Path alerts = Path.of(System.getProperty("shardfence.checkout"), "docs/operating/alerts.yaml");
         assertThat(Pattern.compile("shardfence_\\w+")
                         .matcher(Files.readString(alerts))
                         .results())

@@ -17,7 +17,7 @@ import java.util.regex.Pattern;
 import javax.tools.ToolProvider;
 
 /**
- * Builds a release that differs from this one as docs/contributing.md prescribes: it supports one more cluster version, with which
+ * Builds a release that differs from this one as docs/internals/contributing.md prescribes: it supports one more cluster version, with which
  * a SET of a key with {@link #GATED_PREFIX} stores only its first byte. Replicas that disagreed on that version would diverge.
  */
 final class NextRelease {

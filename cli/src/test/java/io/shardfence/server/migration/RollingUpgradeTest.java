@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Follows docs/upgrades.md from this release to {@link NextRelease}, on real processes under load. */
+/** Follows docs/operating/upgrades.md from this release to {@link NextRelease}, on real processes under load. */
 class RollingUpgradeTest {
     @RegisterExtension
     final TestCluster cluster = new TestCluster(builder -> builder.setShardCount(2));

@@ -4,7 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 
-/** Computes the memory budget of a node's state store. See docs/storage.md. */
+/** Computes the memory budget of a node's state store. See docs/internals/storage.md. */
 public final class StorageMemory {
     private static final long MIB = 1 << 20;
     private static final long MIN_DEFAULT_BYTES = 64 * MIB;

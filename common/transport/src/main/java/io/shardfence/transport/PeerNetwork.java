@@ -180,7 +180,7 @@ final class PeerNetwork implements Network {
         if (nodeId != 0 && isForeign(peerStatus)) {
             warnings.logWarning("refused node " + peer + ": its history_id is "
                     + Histories.formatId(peerStatus.getHistory().getId()) + ", but this node's is "
-                    + Histories.formatId(getHistoryId()) + "; see docs/histories.md");
+                    + Histories.formatId(getHistoryId()) + "; see docs/concepts/histories.md");
         }
     }
 

@@ -9,9 +9,9 @@ record VersionCheck(VersionRange supported, int activeVersion) {
     void checkNode(Hello hello) throws ProtocolException {
         int peerActiveVersion = hello.fields().getActiveVersion();
         if (!supported.isCompatible(activeVersion, hello.supportedVersions(), peerActiveVersion)) {
-            throw new ProtocolException(
-                    "node " + hello.sourceId() + " " + formatVersions(hello.supportedVersions(), peerActiveVersion)
-                            + ", but this node " + formatVersions(supported, activeVersion) + "; see docs/upgrades.md");
+            throw new ProtocolException("node " + hello.sourceId() + " "
+                    + formatVersions(hello.supportedVersions(), peerActiveVersion) + ", but this node "
+                    + formatVersions(supported, activeVersion) + "; see docs/operating/upgrades.md");
         }
     }
 

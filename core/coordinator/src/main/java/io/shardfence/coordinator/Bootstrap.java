@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Decides whether an empty coordinator may begin a cluster. A silent node may hold the rows of an earlier history, which a new one
  * would report as absent, so every node of the cluster file must answer that it is empty. A handshake is that answer.
- * See docs/histories.md and bootstrap.pml.
+ * See docs/concepts/histories.md and bootstrap.pml.
  */
 final class Bootstrap {
     private static final Logger LOG = LoggerFactory.getLogger(Bootstrap.class);

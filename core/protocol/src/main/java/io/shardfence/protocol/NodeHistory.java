@@ -12,7 +12,7 @@ import java.util.TreeMap;
 
 /**
  * The history of one node, and whether this process is verified. It is the only writer of the {@link HistoryStore}, and keeps the
- * network's handshake in step with it. It runs on the logic thread. See docs/histories.md.
+ * network's handshake in step with it. It runs on the logic thread. See docs/concepts/histories.md.
  */
 public final class NodeHistory {
     private final HistoryStore store;

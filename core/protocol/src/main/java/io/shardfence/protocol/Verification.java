@@ -19,7 +19,7 @@ import java.util.function.IntPredicate;
 /**
  * Gets a node verified by a peer after each start, verifies peers in turn, and decides whose messages the node takes. A node
  * that joined after the snapshots of a restore of volumes is in no restored topology, so it is neither verified nor admitted.
- * It runs on the logic thread. See docs/histories.md and verification.pml.
+ * It runs on the logic thread. See docs/concepts/histories.md and verification.pml.
  */
 public final class Verification {
     private static final long REQUEST_INTERVAL_MS = 250;

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs {@code recover --coordinators} on the Raft leader of one term, which may have no state yet. The survey runs only while an
- * operator asks. Once the beginning is logged, every leader continues by itself. See docs/coordinator-recovery.md.
+ * operator asks. Once the beginning is logged, every leader continues by itself. See docs/operating/coordinator-recovery.md.
  */
 public final class RecoveryDriver {
     /** A survey that no request has continued for this long would decide on outdated timeouts. */

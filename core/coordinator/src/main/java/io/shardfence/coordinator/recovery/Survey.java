@@ -34,7 +34,7 @@ final class Survey {
 
     private static final String SILENT_SERVER_REMEDY =
             ". A running server is silent if it was started with other addresses of the coordinators, or with the marker"
-                    + " `volume-snapshot` in its data directory; see docs/coordinator-recovery.md";
+                    + " `volume-snapshot` in its data directory; see docs/operating/coordinator-recovery.md";
 
     private final Environment env;
     private final Consumer<List<NodeInfo>> addressListener;

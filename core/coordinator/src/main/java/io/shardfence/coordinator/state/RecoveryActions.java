@@ -15,7 +15,7 @@ import java.util.List;
 
 /**
  * The logged steps of {@code recover --coordinators}. The first and the last replace most of the state, so each builds a new
- * {@link ClusterState} from a checkpoint. In between the state counts as rolled back. See docs/coordinator-recovery.md.
+ * {@link ClusterState} from a checkpoint. In between the state counts as rolled back. See docs/operating/coordinator-recovery.md.
  */
 public final class RecoveryActions {
     private static final String HOLD_NAME = "recovery";

@@ -2,7 +2,7 @@ package io.shardfence.protocol.env;
 
 /**
  * The cluster versions that a build supports, inclusive. The cluster version selects the formats that nodes write and the way in
- * which replicas apply entries, so that builds of adjacent releases can run together. See docs/upgrades.md.
+ * which replicas apply entries, so that builds of adjacent releases can run together. See docs/operating/upgrades.md.
  */
 public record VersionRange(int min, int max) {
     /** The range of this build. */

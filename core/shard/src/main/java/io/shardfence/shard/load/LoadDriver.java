@@ -28,7 +28,7 @@ import java.util.stream.Stream;
 
 /**
  * Drives the restore or import of the shard's last directive, while this replica leads. It logs the begin and the commit of each segment,
- * and a {@link SegmentSender} stages the rows in between. See docs/loads.md.
+ * and a {@link SegmentSender} stages the rows in between. See docs/internals/loads.md.
  */
 public final class LoadDriver implements Proposals.Listener {
     /** The files of the later ones are built while the oldest is confirmed and committed. */

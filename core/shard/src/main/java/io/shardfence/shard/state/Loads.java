@@ -18,7 +18,7 @@ import java.util.TreeMap;
 
 /**
  * The replicated state of a shard's restore or import. The shard loads its chunks in ascending segments, each of which is staged as an
- * incoming {@link Copy}. {@link LoadActions} changes it. See docs/loads.md.
+ * incoming {@link Copy}. {@link LoadActions} changes it. See docs/internals/loads.md.
  */
 public final class Loads {
     /** The donor of every segment. */

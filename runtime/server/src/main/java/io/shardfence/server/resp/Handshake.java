@@ -64,7 +64,7 @@ final class Handshake {
                         : Reply.createArray(List.of());
             default ->
                 Reply.createError("ERR unknown command '" + command.getText(0)
-                        + "': Shardfence does not support it; docs/data-api.md lists the supported commands");
+                        + "': Shardfence does not support it; docs/reference/data-api.md lists the supported commands");
         };
     }
 

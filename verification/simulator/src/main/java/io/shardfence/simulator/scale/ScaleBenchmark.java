@@ -24,7 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
-/** Runs a large cluster through its usual events under the simulator's invariants, and measures each. See docs/scaling.md. */
+/** Runs a large cluster through its usual events under the simulator's invariants, and measures each. See journal/measurements/scaling.md. */
 public final class ScaleBenchmark {
     public static final int SHARDS_PER_SERVER = 10;
     public static final int MIN_SERVER_COUNT = 5;

@@ -44,7 +44,7 @@ public final class Checkpoints {
 
     private static final Logger LOG = LoggerFactory.getLogger(RocksStateStore.class);
 
-    /** Written last and deleted first. See docs/formats.md. */
+    /** Written last and deleted first. See docs/reference/formats.md. */
     private static final String DESCRIPTION_FILE = "DESCRIPTION";
 
     private static final String FORMAT_VERSION = "1";
