@@ -1,29 +1,23 @@
 package io.shardfence.cli.backup;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.protobuf.ByteString;
 import io.shardfence.api.admin.AdminClient;
+import io.shardfence.api.backup.ChangeCounter;
 import io.shardfence.api.backup.ClusterExport;
-import io.shardfence.api.backup.ClusterExport.Selection;
-import io.shardfence.api.backup.RowCounter;
-import io.shardfence.api.backup.RowSource;
+import io.shardfence.api.backup.RowSelection;
 import io.shardfence.api.data.ShardfenceClient;
+import io.shardfence.backup.repository.BackupExport;
 import io.shardfence.backup.repository.BackupReader;
+import io.shardfence.backup.repository.Catalog;
 import io.shardfence.backup.repository.Repository;
 import io.shardfence.cli.support.ClusterCommand;
 import io.shardfence.cli.support.ExitCodes;
 import io.shardfence.cli.support.Text;
-import io.shardfence.coordinator.state.PositionRange;
-import io.shardfence.protocol.Positions;
+import io.shardfence.protocol.wire.BackupManifest;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
-import java.util.Base64;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -38,19 +32,17 @@ public final class ExportCommand extends ClusterCommand {
     private CommandSpec exportSpec;
 
     @Mixin
-    private RepositoryOptions.WithBackup repositoryOptions;
+    private RepositoryOptions.WithBackupOrTime repositoryOptions;
 
-    @Option(names = "--key", paramLabel = "KEY", description = "Only this row.")
-    private @Nullable String textKey;
-
-    @Option(names = "--key-base64", paramLabel = "KEY", description = "As --key, for a key that is not text.")
-    private @Nullable String base64Key;
+    @Mixin
+    private RowSelectionOptions selectionOptions;
 
     @Option(
-            names = "--range",
-            paramLabel = "A..B",
-            description = "Only these positions, as percentages or 16 hex digits.")
-    private @Nullable String range;
+            names = "--since-backup",
+            paramLabel = "ID",
+            description =
+                    "Only the writes and deletes that turn backup ID, which may be the later one, into the selected backup.")
+    private @Nullable String baseBackupId;
 
     @Option(
             names = "--output",
@@ -75,75 +67,63 @@ public final class ExportCommand extends ClusterCommand {
             if (exportSpec.commandLine().getParseResult().hasMatchedOption("--key-file")) {
                 throw new IllegalArgumentException("--key-file needs --repository; the output is never encrypted");
             }
+            if (baseBackupId != null) {
+                throw new IllegalArgumentException("--since-backup needs --repository");
+            }
             return super.call();
         }
-        Selection selection = parseSelection();
+        RowSelection selection = selectionOptions.createSelection();
         try (Repository repository = repositoryOptions.openRepository()) {
-            BackupReader reader = new BackupReader(repository, repositoryOptions.readManifestForRestore(repository));
-            return writeRows(writer ->
-                    reader.readPositions(selection.firstPosition(), selection.lastPosition(), (key, value) -> {
-                        if (selection.key() == null || key.equals(selection.key())) {
-                            writer.acceptRow(key, value);
-                        }
-                    }));
+            BackupManifest manifest = repositoryOptions.readManifestForRestore(repository);
+            BackupExport export = new BackupExport(new BackupReader(repository, manifest), selection);
+            if (baseBackupId == null) {
+                return writeRows(export::readRows, selection, manifest);
+            }
+            BackupReader base = new BackupReader(repository, new Catalog(repository).readManifest(baseBackupId));
+            return writeRows(writer -> export.readChanges(base, writer), selection, manifest);
         }
     }
 
     @Override
     protected int runCommand(AdminClient admin) throws IOException, InterruptedException {
-        Selection selection = parseSelection();
+        RowSelection selection = selectionOptions.createSelection();
         try (ShardfenceClient client = ShardfenceClient.connect(getClusterFile(), getTimeout())) {
             ClusterExport export =
                     new ClusterExport(client, getClusterFile().shards().size(), getTimeout());
-            return writeRows(writer -> silentShards = export.readRows(selection, writer));
+            return writeRows(writer -> silentShards = export.readRows(selection, writer), selection, null);
         }
     }
 
-    private Selection parseSelection() {
-        if (Stream.of(textKey, base64Key, range).filter(Objects::nonNull).count() > 1) {
-            throw new IllegalArgumentException("give at most one of --key, --key-base64 and --range");
-        } else if (textKey != null || base64Key != null) {
-            byte[] key = base64Key != null
-                    ? decodeKey(base64Key)
-                    : Objects.requireNonNull(textKey).getBytes(UTF_8);
-            return new Selection(Positions.hashKey(key), Positions.hashKey(key), ByteString.copyFrom(key));
-        }
-        return PositionRange.parse(range == null ? "0%..100%" : range)
-                .filter(parsed -> parsed.getFirstPosition().compareTo(parsed.getLastPosition()) <= 0)
-                .map(parsed -> new Selection(
-                        parsed.getFirstPosition().longValue(),
-                        parsed.getLastPosition().longValue(),
-                        null))
-                .orElseThrow(() -> new IllegalArgumentException(
-                        "--range must be " + PositionRange.SYNTAX + ", but is '" + range + "'"));
-    }
-
-    private static byte[] decodeKey(String base64) {
-        try {
-            return Base64.getDecoder().decode(base64);
-        } catch (IllegalArgumentException e) {
-            throw new IllegalArgumentException("--key-base64 must be Base64, but is '" + base64 + "'", e);
-        }
-    }
-
-    private int writeRows(RowSource source) throws IOException, InterruptedException {
-        RowCounter counter = new RowCounter();
-        RowSource counted = writer -> source.readRows(counter.countBefore(writer));
-        if (rowWriter != null) {
-            RowOutput.printRows(counted, rowWriter);
-        } else {
-            RowOutput.replaceFile(counted, output);
-        }
-        Map<String, Object> tree = BackupReports.addCounts(BackupReports.createOkTree(), counter);
+    private int writeRows(RowOutput.ChangeSource source, RowSelection selection, @Nullable BackupManifest manifest)
+            throws IOException, InterruptedException {
+        ChangeCounter counter =
+                rowWriter != null ? RowOutput.printRows(source, rowWriter) : RowOutput.replaceFile(source, output);
+        Map<String, Object> tree = BackupReports.addCounts(BackupReports.createOkTree(), counter.getRows());
         tree.put("path", output.toString());
         tree.put("silent_shards", silentShards);
         if (!silentShards.isEmpty()) {
             printNotice("warning: the shards " + silentShards
                     + " did not list their chunks, so a second owner of the exported positions cannot be excluded");
         }
-        String text = "wrote " + (rowWriter != null ? "standard output" : Text.escapeUnprintable(output.toString()))
-                + ": " + BackupReports.formatCounts(counter);
-        printResult(tree, () -> text);
+        StringBuilder text = new StringBuilder("wrote ")
+                .append(rowWriter != null ? "standard output" : Text.escapeUnprintable(output.toString()))
+                .append(": ")
+                .append(BackupReports.formatCounts(counter.getRows()));
+        if (baseBackupId != null) {
+            tree.put("delete_count", counter.getDeleteCount());
+            text.append(", ").append(Text.formatCount(counter.getDeleteCount(), "delete"));
+        } else if (selectionOptions.hasKeysFile()) {
+            long missingCount = selection.findKeys().orElseThrow().size()
+                    - counter.getRows().getRowCount();
+            tree.put("missing_count", missingCount);
+            text.append(", ").append(Text.formatCount(missingCount, "key")).append(" without a row");
+        }
+        if (manifest != null) {
+            tree.put("backup", manifest.getBackupId());
+            tree.put("time_us", manifest.getTimeUs());
+            text.append(", from ").append(BackupReports.formatBackup(manifest));
+        }
+        printResult(tree, text::toString);
         return ExitCodes.OK;
     }
 }

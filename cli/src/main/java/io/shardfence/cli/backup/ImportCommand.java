@@ -28,7 +28,10 @@ public final class ImportCommand extends ClusterCommand {
     @Mixin
     private TemporaryDirectoryOption temporaryDirectory;
 
-    @Option(names = "--overwrite", description = "Replace the rows that exist. By default they are kept, and counted.")
+    @Option(
+            names = "--overwrite",
+            description =
+                    "Replace the rows that exist, and apply deletes. By default existing rows are kept, and counted.")
     private boolean overwrite;
 
     @Override
@@ -45,9 +48,11 @@ public final class ImportCommand extends ClusterCommand {
         Map<String, Object> tree = BackupReports.addCounts(BackupReports.createOkTree(), counter);
         tree.put("written_count", writtenCount);
         tree.put("skipped_count", result.skippedCount());
+        tree.put("delete_count", result.deleteCount());
         printResult(
                 tree,
                 () -> "imported " + Text.formatCount(writtenCount, "row")
+                        + (result.deleteCount() == 0 ? "" : " and " + Text.formatCount(result.deleteCount(), "delete"))
                         + (result.skippedCount() == 0
                                 ? ""
                                 : "; skipped " + result.skippedCount()

@@ -2,6 +2,7 @@ package io.shardfence.cli.backup;
 
 import io.shardfence.api.backup.Failures;
 import io.shardfence.backup.job.RepositoryAccesses;
+import io.shardfence.backup.repository.BackupsByTime;
 import io.shardfence.backup.repository.Catalog;
 import io.shardfence.backup.repository.Repository;
 import io.shardfence.config.ClusterFile;
@@ -29,7 +30,7 @@ class RepositoryOptions {
     private @Nullable Path keyFile;
 
     /** Adds {@code --backup}. */
-    static final class WithBackup extends RepositoryOptions {
+    static class WithBackup extends RepositoryOptions {
         @Option(
                 names = "--backup",
                 paramLabel = "ID",
@@ -45,21 +46,40 @@ class RepositoryOptions {
             return super.isPresent();
         }
 
-        boolean hasBackupId() {
-            return backupId != null;
-        }
-
-        /** For a restore or an export. Without {@code --backup}, it refuses a repository with several histories. */
-        BackupManifest readManifestForRestore(Repository repository) throws IOException {
-            Catalog catalog = new Catalog(repository);
-            return catalog.readManifestForRestore(
-                    backupId != null
-                            ? backupId
-                            : catalog.selectDefaultBackupId().orElse(null));
-        }
-
         Optional<String> findBackupId() {
             return Optional.ofNullable(backupId);
+        }
+    }
+
+    /** Adds {@code --as-of}, for a restore or an export. */
+    static final class WithBackupOrTime extends WithBackup {
+        @Option(
+                names = "--as-of",
+                paramLabel = "TIME",
+                description =
+                        "In place of --backup: the newest backup taken at or before TIME, such as 2027-01-10T14:32:00Z.")
+        private @Nullable String time;
+
+        @Override
+        boolean isPresent() {
+            if (time != null && (!super.isPresent() || findBackupId().isPresent())) {
+                throw new IllegalArgumentException("--as-of needs --repository, and takes the place of --backup");
+            }
+            return super.isPresent();
+        }
+
+        boolean selectsBackup() {
+            return time != null || findBackupId().isPresent();
+        }
+
+        /** Without {@code --backup} or {@code --as-of}, it refuses a repository with several histories. */
+        BackupManifest readManifestForRestore(Repository repository) throws IOException {
+            Catalog catalog = new Catalog(repository);
+            if (time != null) {
+                return BackupsByTime.selectBackup(catalog, BackupsByTime.parseTime(time));
+            }
+            return catalog.readManifestForRestore(
+                    (selectsBackup() ? findBackupId() : catalog.selectDefaultBackupId()).orElse(null));
         }
     }
 

@@ -73,7 +73,7 @@ public final class RestoreCommand extends ChangeCommand {
     private StopIdOption stopIdOption;
 
     @Mixin
-    private RepositoryOptions.WithBackup repositoryOptions;
+    private RepositoryOptions.WithBackupOrTime repositoryOptions;
 
     @Override
     protected int runCommand(AdminClient admin) throws IOException, InterruptedException {
@@ -91,9 +91,9 @@ public final class RestoreCommand extends ChangeCommand {
             throw new IllegalArgumentException("--accept-data-loss needs --abandon, or --volumes --unmarked");
         } else if (unpinned && !repositoryOptions.isPresent()) {
             throw new IllegalArgumentException("--unpinned needs --repository");
-        } else if (discard && repositoryOptions.hasBackupId()) {
+        } else if (discard && repositoryOptions.selectsBackup()) {
             throw new IllegalArgumentException(
-                    "--discard takes no --backup: it discards the cluster's unfinished restore");
+                    "--discard takes no --backup or --as-of: it discards the cluster's unfinished restore");
         }
         if (volumeOptions.isPresent()) {
             CommandReply reply = volumeOptions.restoreVolumes(

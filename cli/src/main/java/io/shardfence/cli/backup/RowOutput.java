@@ -2,7 +2,9 @@ package io.shardfence.cli.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.shardfence.api.backup.RowSource;
+import com.google.protobuf.ByteString;
+import io.shardfence.api.backup.ChangeConsumer;
+import io.shardfence.api.backup.ChangeCounter;
 import io.shardfence.cli.hold.SignalGuard;
 import io.shardfence.config.DurableFiles;
 import io.shardfence.httpapi.RowLineWriter;
@@ -18,25 +20,32 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Objects;
+import org.apache.commons.io.function.Uncheck;
 
 /** Writes the rows of an export as JSON Lines. */
 final class RowOutput {
     private static final int BUFFER_BYTES = 256 << 10;
 
+    interface ChangeSource {
+        void readChanges(ChangeConsumer consumer) throws IOException, InterruptedException;
+    }
+
     private RowOutput() {}
 
     /** {@code output} changes only if {@code source} throws nothing. */
-    static void replaceFile(RowSource source, Path output) throws IOException, InterruptedException {
+    static ChangeCounter replaceFile(ChangeSource source, Path output) throws IOException, InterruptedException {
         if (Files.exists(output) && !Files.isRegularFile(output)) {
             throw new IllegalArgumentException("output " + output + " exists and is not a regular file");
         }
         Path target = Files.exists(output) ? output.toRealPath() : output.toAbsolutePath();
         Path directory = Objects.requireNonNull(target.getParent());
         DurableFiles.createDirectories(directory);
+        ChangeCounter counter;
         try (SignalGuard unused = new SignalGuard()) {
             Path partialFile = Files.createTempFile(directory, ".", ".partial");
             try (FileChannel channel = FileChannel.open(partialFile, StandardOpenOption.WRITE)) {
-                writeLines(source, new BufferedOutputStream(Files.newOutputStream(partialFile), BUFFER_BYTES));
+                counter =
+                        writeLines(source, new BufferedOutputStream(Files.newOutputStream(partialFile), BUFFER_BYTES));
                 channel.force(true);
                 Files.move(partialFile, target, StandardCopyOption.ATOMIC_MOVE);
             } finally {
@@ -44,26 +53,36 @@ final class RowOutput {
             }
         }
         DurableFiles.syncDirectory(directory);
+        return counter;
     }
 
     /** Throws as soon as {@code writer} has failed, so that a closed pipe ends the export. */
-    static void printRows(RowSource source, PrintWriter writer) throws IOException, InterruptedException {
-        writeLines(source, new LinePrinter(writer));
+    static ChangeCounter printRows(ChangeSource source, PrintWriter writer) throws IOException, InterruptedException {
+        return writeLines(source, new LinePrinter(writer));
     }
 
     /** Closes {@code stream}. */
-    private static void writeLines(RowSource source, OutputStream stream) throws IOException, InterruptedException {
+    private static ChangeCounter writeLines(ChangeSource source, OutputStream stream)
+            throws IOException, InterruptedException {
+        ChangeCounter counter = new ChangeCounter();
         try (RowLineWriter writer = new RowLineWriter(stream)) {
-            source.readRows((key, value) -> {
-                try {
-                    writer.acceptRow(key, value);
-                } catch (IOException e) {
-                    throw new UncheckedIOException(e);
+            source.readChanges(new ChangeConsumer() {
+                @Override
+                public void acceptRow(ByteString key, ByteString value) {
+                    counter.acceptRow(key, value);
+                    Uncheck.run(() -> writer.acceptRow(key, value));
+                }
+
+                @Override
+                public void acceptDelete(ByteString key) {
+                    counter.acceptDelete(key);
+                    Uncheck.run(() -> writer.acceptDelete(key));
                 }
             });
         } catch (UncheckedIOException e) {
             throw e.getCause();
         }
+        return counter;
     }
 
     /** Passes on whole lines, so that it splits no UTF-8 sequence. */

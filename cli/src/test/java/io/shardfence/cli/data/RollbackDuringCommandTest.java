@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.shardfence.api.backup.ClusterExport;
-import io.shardfence.api.backup.ClusterExport.Selection;
 import io.shardfence.api.backup.EntryCheck;
+import io.shardfence.api.backup.RowSelection;
 import io.shardfence.api.backup.SnapshotDownload;
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.api.local.LocalClusterOptions;
@@ -37,7 +37,7 @@ class RollbackDuringCommandTest {
     private static final LocalClusterOptions OPTIONS = new LocalClusterOptions(
             1, 2, null, layout -> layout.setShardCount(2).setReplicaCount(1).setChunkCount(2));
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
-    private static final Selection ALL_ROWS = new Selection(0, -1, null);
+    private static final RowSelection ALL_ROWS = RowSelection.selectPositions(0, -1);
 
     @RegisterExtension
     final TestCluster cluster = new TestCluster(OPTIONS);

@@ -13,10 +13,10 @@ public enum BackupOperation {
             "",
             "repository every_ms off hold max_pause_ms new_repository unencrypted keep keep_within_ms keep_daily keep_monthly keep_yearly"),
     VERIFY("/v1/backups/verify", "repository", "backup quick new"),
-    RESTORE("/v1/restore", "repository", "backup unpinned"),
+    RESTORE("/v1/restore", "repository", "backup as_of unpinned"),
     RESTORE_DISCARD("/v1/restore/discard", "", "repository"),
 
-    EXPORT("/v1/export", "file", "repository backup key key_base64 range"),
+    EXPORT("/v1/export", "file", "repository backup as_of since_backup key key_base64 keys_file prefix range"),
     IMPORT("/v1/import", "file", "overwrite");
 
     private final String path;

@@ -11,6 +11,7 @@ import java.io.OutputStream;
 public final class RowLineWriter implements Closeable {
     public static final String KEY_FIELD = "key";
     public static final String VALUE_FIELD = "value";
+    public static final String DELETED_FIELD = "deleted";
     public static final String BASE64_SUFFIX = "_base64";
 
     private final JsonGenerator generator;
@@ -24,6 +25,14 @@ public final class RowLineWriter implements Closeable {
         generator.writeStartObject();
         writeField(KEY_FIELD, key);
         writeField(VALUE_FIELD, value);
+        generator.writeEndObject();
+        generator.writeRaw('\n');
+    }
+
+    public void acceptDelete(ByteString key) throws IOException {
+        generator.writeStartObject();
+        writeField(KEY_FIELD, key);
+        generator.writeBooleanField(DELETED_FIELD, true);
         generator.writeEndObject();
         generator.writeRaw('\n');
     }

@@ -1,11 +1,12 @@
 package io.shardfence.backup.job;
 
 import io.shardfence.api.admin.AdminException;
+import io.shardfence.api.backup.ChangeCounter;
 import io.shardfence.api.backup.EntryCheck;
-import io.shardfence.api.backup.RowCounter;
 import io.shardfence.api.backup.RowFile;
 import io.shardfence.api.backup.RowImporter;
 import io.shardfence.api.backup.RowSource;
+import io.shardfence.api.backup.UnexpectedDeleteException;
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.backup.load.RowSorter;
 import io.shardfence.backup.load.TableSizeEstimator;
@@ -43,7 +44,7 @@ public record FileImport(LoadJobs jobs, boolean overwrite, Path temporaryDirecto
     private static final long POLL_INTERVAL_MS = 500;
 
     /** {@code rowCount} and {@code byteCount} are those of the input. */
-    public record Result(long rowCount, long byteCount, long skippedCount) {}
+    public record Result(long rowCount, long byteCount, long skippedCount, long deleteCount) {}
 
     /** Throws an IllegalArgumentException that names the first invalid line, before any row is written. */
     public Result importFiles(ClusterFile clusterFile, List<Path> paths) throws IOException, InterruptedException {
@@ -99,7 +100,7 @@ public record FileImport(LoadJobs jobs, boolean overwrite, Path temporaryDirecto
         }
     }
 
-    /** Returns empty, with nothing written, if the coordinator refuses the job. */
+    /** Returns empty, with nothing written, if the input has deletes or the coordinator refuses the job. */
     private Optional<Result> loadTables(ClusterFile clusterFile, List<RowFile> files)
             throws IOException, InterruptedException {
         try (TemporaryBackup sortedFiles = new TemporaryBackup(temporaryDirectory)) {
@@ -135,8 +136,14 @@ public record FileImport(LoadJobs jobs, boolean overwrite, Path temporaryDirecto
                 JobResult loaded = jobs.serveJob(job, client, sortedFiles);
                 // Without `overwrite`, a row that repeats a key of the input is skipped too.
                 long skippedCount = overwrite ? 0 : sorted.rowCount() - loaded.getRowCount() + loaded.getKeptRowCount();
-                return Optional.of(new Result(sorted.rowCount(), sorted.byteCount(), skippedCount));
+                return Optional.of(new Result(sorted.rowCount(), sorted.byteCount(), skippedCount, 0));
             }
+        } catch (UnexpectedDeleteException e) {
+            if (!overwrite) {
+                throw e;
+            }
+            notices.accept("the rows are sent as ordinary writes, because the input has deletes");
+            return Optional.empty();
         }
     }
 
@@ -146,13 +153,17 @@ public record FileImport(LoadJobs jobs, boolean overwrite, Path temporaryDirecto
                 file.readRows(consumer);
             }
         };
-        RowCounter counter = new RowCounter();
-        allRows.readRows(counter);
+        ChangeCounter counter = new ChangeCounter();
+        allRows.readRows(overwrite ? counter : counter.getRows());
         try (ShardfenceClient client = ShardfenceClient.connect(clusterFile, jobs.timeout())) {
             EntryCheck entryCheck = new EntryCheck(client);
             long skippedCount = RowImporter.importRows(client, allRows, overwrite);
             entryCheck.run();
-            return new Result(counter.getRowCount(), counter.getByteCount(), skippedCount);
+            return new Result(
+                    counter.getRows().getRowCount(),
+                    counter.getRows().getByteCount(),
+                    skippedCount,
+                    counter.getDeleteCount());
         }
     }
 

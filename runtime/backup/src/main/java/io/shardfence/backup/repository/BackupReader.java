@@ -10,24 +10,20 @@ import io.shardfence.protocol.wire.BackupPart;
 import io.shardfence.protocol.wire.BackupRun;
 import io.shardfence.protocol.wire.BlobReference;
 import io.shardfence.protocol.wire.ChunkRange;
-import io.shardfence.protocol.wire.Row;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.PriorityQueue;
 import java.util.stream.IntStream;
 
 /** Merges the layers of one backup into its rows. Thread-safe. A row is passed on only after its block was checked. */
 public final class BackupReader {
-    /** What the cursors of one merge read ahead together, and one of them at most. */
-    private static final int MAX_MERGE_READ_BYTES = 16 << 20;
-
-    private static final int MAX_READ_BYTES = 2 << 20;
-
     private final BlobCache indexes;
     private final ChunkSpace space;
     private final BackupLayer newestLayer;
     private final List<LayerMap> layers = new ArrayList<>();
+
+    /** The runs that have the rows up to {@code lastPosition}, inclusive. Of those with a key, the first prevails. */
+    record RunSpan(List<BackupRun> runs, long lastPosition) {}
 
     public BackupReader(Repository repository, BackupManifest manifest) throws IOException {
         this(repository.getBlobReader(), manifest);
@@ -95,12 +91,15 @@ public final class BackupReader {
 
     /** Returns a reader for one thread, which reads a block only once if consecutive ranges share it. */
     public LoadWorkers.RowReader createRowReader() {
-        RunCursor.Caches caches = new RunCursor.Caches(indexes, new BlobCache(indexes.reader));
+        RunCursor.Caches caches = createCaches();
         return (firstPosition, lastPosition, visitor) -> readRows(caches, firstPosition, lastPosition, visitor);
     }
 
-    private static void readPositions(
-            LoadWorkers.RowReader reader, long firstPosition, long lastPosition, RowConsumer consumer)
+    RunCursor.Caches createCaches() {
+        return new RunCursor.Caches(indexes, new BlobCache(indexes.reader));
+    }
+
+    static void readPositions(LoadWorkers.RowReader reader, long firstPosition, long lastPosition, RowConsumer consumer)
             throws IOException, InterruptedException {
         boolean isComplete = reader.readRows(firstPosition, lastPosition, (position, row) -> {
             try {
@@ -118,27 +117,32 @@ public final class BackupReader {
     private boolean readRows(
             RunCursor.Caches caches, long firstPosition, long lastPosition, LoadWorkers.RowVisitor visitor)
             throws IOException {
-        int finalEnd = space.getChunk(lastPosition) + 1;
-        long position = firstPosition;
-        for (int chunk = space.getChunk(firstPosition); chunk < finalEnd; ) {
-            List<BackupRun> runs = new ArrayList<>();
-            int end = finalEnd;
-            for (LayerMap layer : layers) {
-                runs.addAll(indexes.readBlob(layer.getPart(chunk).getPart(), BackupPart.parser())
-                        .getRunsList());
-                end = Math.min(end, layer.getRangeEnd(chunk));
-                if (!layer.getPart(chunk).getIncremental()) {
-                    break;
-                }
-            }
-            if (!mergeRuns(
-                    caches, runs, position, end == finalEnd ? lastPosition : space.getLastPosition(end - 1), visitor)) {
+        for (long position = firstPosition; ; ) {
+            RunSpan span = findRuns(position, lastPosition);
+            if (!mergeRuns(caches, span.runs(), position, span.lastPosition(), visitor)) {
                 return false;
+            } else if (span.lastPosition() == lastPosition) {
+                return true;
             }
-            chunk = end;
-            position = space.getFirstPosition(end);
+            position = span.lastPosition() + 1;
         }
-        return true;
+    }
+
+    /** Returns the longest span from {@code firstPosition} on, and up to {@code lastPosition} at most. */
+    RunSpan findRuns(long firstPosition, long lastPosition) throws IOException {
+        int chunk = space.getChunk(firstPosition);
+        int finalEnd = space.getChunk(lastPosition) + 1;
+        int end = finalEnd;
+        List<BackupRun> runs = new ArrayList<>();
+        for (LayerMap layer : layers) {
+            runs.addAll(indexes.readBlob(layer.getPart(chunk).getPart(), BackupPart.parser())
+                    .getRunsList());
+            end = Math.min(end, layer.getRangeEnd(chunk));
+            if (!layer.getPart(chunk).getIncremental()) {
+                break;
+            }
+        }
+        return new RunSpan(runs, end == finalEnd ? lastPosition : space.getLastPosition(end - 1));
     }
 
     /** Returns false if {@code visitor} did. */
@@ -149,33 +153,12 @@ public final class BackupReader {
             long lastPosition,
             LoadWorkers.RowVisitor visitor)
             throws IOException {
-        PriorityQueue<RunCursor> cursors = new PriorityQueue<>();
-        int maxReadBytes = Math.min(MAX_READ_BYTES, MAX_MERGE_READ_BYTES / Math.max(1, newestFirst.size()));
-        for (BackupRun run : newestFirst) {
-            RunCursor cursor = new RunCursor(caches, run, cursors.size(), firstPosition, lastPosition, maxReadBytes);
-            if (cursor.advance()) {
-                cursors.add(cursor);
-            }
-        }
-        Row previous = null;
-        long previousPosition = 0;
-        for (RunCursor cursor = cursors.poll(); cursor != null; ) {
-            Row row = cursor.getRow();
-            boolean isSuperseded = previous != null
-                    && cursor.getPosition() == previousPosition
-                    && row.getKey().equals(previous.getKey());
-            if (!cursor.holdsDeletes() && !isSuperseded && !visitor.visitRow(cursor.getPosition(), row)) {
+        MergeCursor merge = new MergeCursor(caches, newestFirst, firstPosition, lastPosition);
+        for (RunCursor head = merge.findHead(); head != null; head = merge.findHead()) {
+            if (!head.holdsDeletes() && !visitor.visitRow(head.getPosition(), head.getRow())) {
                 return false;
             }
-            previous = row;
-            previousPosition = cursor.getPosition();
-            // Most rows come from one run, which then stays outside the heap.
-            if (!cursor.advance()) {
-                cursor = cursors.poll();
-            } else if (!cursors.isEmpty() && cursor.compareTo(cursors.element()) > 0) {
-                cursors.add(cursor);
-                cursor = cursors.poll();
-            }
+            merge.advance();
         }
         return true;
     }

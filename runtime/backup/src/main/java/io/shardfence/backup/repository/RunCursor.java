@@ -28,10 +28,13 @@ final class RunCursor implements Comparable<RunCursor> {
     private final Caches caches;
     private final boolean holdsDeletes;
     private final int rank;
-    private final long firstPosition;
     private final long lastPosition;
     private final int maxReadBytes;
     private final Iterator<BlobSpan> files;
+
+    private long firstPosition;
+    /** Falls to one block whenever blocks are skipped, and doubles with each read up to {@code maxReadBytes}. */
+    private long readAheadBytes;
 
     private List<BlobSpan> blocks = List.of();
     private int blockIndex;
@@ -51,6 +54,7 @@ final class RunCursor implements Comparable<RunCursor> {
         this.firstPosition = firstPosition;
         this.lastPosition = lastPosition;
         this.maxReadBytes = maxReadBytes;
+        readAheadBytes = maxReadBytes;
         holdsDeletes = run.getDeleteVersion() != 0;
         files = selectOverlapping(run.getFilesList(), BlobSpan::getFirstPosition, BlobSpan::getLastPosition)
                 .iterator();
@@ -71,11 +75,35 @@ final class RunCursor implements Comparable<RunCursor> {
     /** Row order. Of the cursors at one key, the one with the lowest rank has the newest state. */
     @Override
     public int compareTo(RunCursor other) {
-        if (position != other.position) {
-            return Long.compareUnsigned(position, other.position);
-        }
-        int keyOrder = KEY_ORDER.compare(row.getKey(), other.row.getKey());
+        int keyOrder = compareKeys(other);
         return keyOrder != 0 ? keyOrder : Integer.compare(rank, other.rank);
+    }
+
+    int compareKeys(RunCursor other) {
+        return position != other.position
+                ? Long.compareUnsigned(position, other.position)
+                : KEY_ORDER.compare(row.getKey(), other.row.getKey());
+    }
+
+    /** Makes the first read as small as one that follows skipped blocks. */
+    void resetReadAhead() {
+        readAheadBytes = 0;
+    }
+
+    /** As {@link #advance}, and leaves out the files and blocks that end before {@code minPosition}. It may stop before that position. */
+    boolean advanceTo(long minPosition) throws IOException {
+        firstPosition = minPosition;
+        if (blockIndex > 0 && endsBeforeFirstPosition(blocks.get(blockIndex - 1))) {
+            rows = Collections.emptyIterator();
+        }
+        for (; blockIndex < blocks.size() && endsBeforeFirstPosition(blocks.get(blockIndex)); blockIndex++) {
+            resetReadAhead();
+        }
+        return advance();
+    }
+
+    private boolean endsBeforeFirstPosition(BlobSpan span) {
+        return Long.compareUnsigned(span.getLastPosition(), firstPosition) < 0;
     }
 
     /** Returns false at the end. */
@@ -86,7 +114,11 @@ final class RunCursor implements Comparable<RunCursor> {
                         .iterator();
                 blockIndex++;
             } else if (files.hasNext()) {
-                BlobReference index = files.next().getBlob();
+                BlobSpan file = files.next();
+                if (endsBeforeFirstPosition(file)) {
+                    continue;
+                }
+                BlobReference index = file.getBlob();
                 fileName = index.getFile();
                 blocks = selectOverlapping(
                         caches.indexes().readBlob(index, BlockIndex.parser()).getBlocksList(),
@@ -121,12 +153,13 @@ final class RunCursor implements Comparable<RunCursor> {
             long endOffset = FileBuffer.getFileSize(block);
             for (BlobSpan next : blocks.subList(blockIndex + 1, blocks.size())) {
                 if (next.getBlob().getOffset() != endOffset
-                        || FileBuffer.getFileSize(next.getBlob()) - readOffset > maxReadBytes) {
+                        || FileBuffer.getFileSize(next.getBlob()) - readOffset > readAheadBytes) {
                     break;
                 }
                 endOffset = FileBuffer.getFileSize(next.getBlob());
             }
             readBytes = reader.readBytes(fileName, readOffset, (int) (endOffset - readOffset));
+            readAheadBytes = Math.min(maxReadBytes, 2 * (readAheadBytes + block.getLength()));
         }
         int start = (int) (block.getOffset() - readOffset);
         RowList decoded = reader.decodeBlob(

@@ -74,9 +74,10 @@ record BackupProcess(
                     arguments.add("--key-base64=" + Base64.getEncoder().encodeToString(value.getBytes(UTF_8)));
                 case "max_pause_ms", "keep_within_ms", "every_ms" ->
                     arguments.add("--" + name.replace("_ms", "").replace('_', '-') + "=" + value + "ms");
+                case "keys_file" -> arguments.add("--keys-file=" + resolveFile(directory, name, value));
                 case "file" ->
-                    arguments.add(
-                            (operation == BackupOperation.EXPORT ? "--output=" : "") + resolveFile(directory, value));
+                    arguments.add((operation == BackupOperation.EXPORT ? "--output=" : "")
+                            + resolveFile(directory, name, value));
                 default -> arguments.add("--" + name.replace('_', '-') + "=" + value);
             }
         }
@@ -194,9 +195,9 @@ record BackupProcess(
                         + reason);
     }
 
-    private static Path resolveFile(String directory, String name) {
+    private static Path resolveFile(String directory, String field, String name) {
         if (!FILE_NAME.matcher(name).matches()) {
-            throw new InvalidInputException("field 'file' must be a name that matches " + FILE_NAME);
+            throw new InvalidInputException("field '" + field + "' must be a name that matches " + FILE_NAME);
         }
         return Path.of(directory, name).toAbsolutePath();
     }

@@ -1,6 +1,5 @@
 package io.shardfence.api.backup;
 
-import com.google.protobuf.ByteString;
 import io.shardfence.api.backup.SnapshotReader.RowConsumer;
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.protocol.wire.AdminRequest;
@@ -8,7 +7,6 @@ import io.shardfence.protocol.wire.TopologyQuery;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /** Reads rows from a live cluster, and proves that the shards lost none of them meanwhile. It works without the coordinators. */
 public final class ClusterExport {
@@ -18,10 +16,6 @@ public final class ClusterExport {
     private final ShardfenceClient client;
     private final int initialShardCount;
     private final Duration timeout;
-
-    /** The unsigned positions, both inclusive, and within them perhaps only one key. */
-    public record Selection(
-            long firstPosition, long lastPosition, @Nullable ByteString key) {}
 
     /** {@code initialShardCount} is that of the cluster file. */
     public ClusterExport(ShardfenceClient client, int initialShardCount, Duration timeout) {
@@ -33,22 +27,23 @@ public final class ClusterExport {
     /**
      * The rows are complete only if this throws nothing. Returns the shards that served none of them and did not answer, which is an error if all positions are selected.
      */
-    public List<Integer> readRows(Selection selection, RowConsumer consumer) throws InterruptedException {
+    public List<Integer> readRows(RowSelection selection, RowConsumer consumer) throws InterruptedException {
+        List<RowSelection.Range> ranges = selection.listRanges();
+        if (ranges.isEmpty()) {
+            return List.of();
+        }
+        long firstPosition = ranges.get(0).firstPosition();
+        long lastPosition = ranges.get(ranges.size() - 1).lastPosition();
         EntryCheck entryCheck = new EntryCheck(client);
         // The replies name each owner's entry, so that a rollback is also noticed if it precedes the first read of that
         // shard.
-        createOwnershipCheck(timeout).awaitOwners(selection.firstPosition(), selection.lastPosition());
-        ClusterRows rows = new ClusterRows(client);
-        if (selection.key() != null) {
-            rows.readKeys(List.of(selection.key()), consumer);
-        } else {
-            rows.readPositions(selection.firstPosition(), selection.lastPosition(), consumer);
-        }
+        createOwnershipCheck(timeout).awaitOwners(firstPosition, lastPosition);
+        new ClusterRows(client).readRows(selection, consumer);
         entryCheck.run();
 
-        boolean selectsAll = selection.firstPosition() == 0 && selection.lastPosition() == -1;
+        boolean selectsAll = firstPosition == 0 && lastPosition == -1;
         OwnershipCheck ownership = createOwnershipCheck(selectsAll ? timeout : OPTIONAL_REPLY_TIMEOUT);
-        ownership.requireSingleOwner(selection.firstPosition(), selection.lastPosition(), timeout);
+        ownership.requireSingleOwner(firstPosition, lastPosition, timeout);
         List<Integer> silentShards = ownership.listSilentShards();
         if (selectsAll && !silentShards.isEmpty()) {
             throw Failures.createRetryable("the shards " + silentShards

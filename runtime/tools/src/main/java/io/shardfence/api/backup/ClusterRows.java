@@ -26,6 +26,25 @@ public final class ClusterRows {
 
     /** Reads the rows between two unsigned positions, both inclusive, in row order. */
     public void readPositions(long firstPosition, long lastPosition, RowConsumer consumer) throws InterruptedException {
+        readRows(RowSelection.selectPositions(firstPosition, lastPosition), consumer);
+    }
+
+    /** Reads listed keys in their order, and any other selection in row order. */
+    public void readRows(RowSelection selection, RowConsumer consumer) throws InterruptedException {
+        Optional<List<ByteString>> keys = selection.findKeys();
+        if (keys.isPresent()) {
+            for (int start = 0; start < keys.get().size(); start += PAGE_KEY_COUNT) {
+                readKeys(keys.get().subList(start, Math.min(keys.get().size(), start + PAGE_KEY_COUNT)), consumer);
+            }
+            return;
+        }
+        for (RowSelection.Range range : selection.listRanges()) {
+            scanRange(range.firstPosition(), range.lastPosition(), selection, consumer);
+        }
+    }
+
+    private void scanRange(long firstPosition, long lastPosition, RowSelection selection, RowConsumer consumer)
+            throws InterruptedException {
         Optional<CompletableFuture<KeyPage>> request = Optional.of(client.scanKeys(
                 RowCursor.newBuilder().setPosition(firstPosition).build(), PAGE_KEY_COUNT));
         while (request.isPresent()) {
@@ -36,6 +55,7 @@ public final class ClusterRows {
             readKeys(
                     page.keys().stream()
                             .filter(key -> Long.compareUnsigned(Positions.hashKey(key), lastPosition) <= 0)
+                            .filter(selection::containsKey)
                             .toList(),
                     consumer);
         }

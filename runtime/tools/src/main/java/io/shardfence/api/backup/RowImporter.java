@@ -1,6 +1,7 @@
 package io.shardfence.api.backup;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.api.backup.SnapshotReader.RowConsumer;
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.client.DataResult;
 import io.shardfence.protocol.wire.OperationKind;
@@ -28,7 +29,7 @@ public final class RowImporter {
         kind = overwrite ? OperationKind.OPERATION_KIND_SET : OperationKind.OPERATION_KIND_SET_IF_ABSENT;
     }
 
-    /** Returns how many rows were skipped because their keys exist, which is 0 with {@code overwrite}. */
+    /** Returns how many rows were skipped because their keys exist, which is 0 with {@code overwrite}. Only then are deletes applied. */
     public static long importRows(ShardfenceClient client, RowSource source, boolean overwrite)
             throws IOException, InterruptedException {
         return importRows(client::execute, source, overwrite);
@@ -37,26 +38,42 @@ public final class RowImporter {
     static long importRows(RetryingSender.OperationSender sender, RowSource source, boolean overwrite)
             throws IOException, InterruptedException {
         RowImporter importer = new RowImporter(sender, overwrite);
-        source.readRows(importer::writeRow);
+        RowConsumer rows = (key, value) -> importer.sendWrite(importer.kind, key, value);
+        source.readRows(overwrite ? importer.addDeletes(rows) : rows);
         while (!importer.pendingWrites.isEmpty()) {
             importer.awaitOldestWrite();
         }
         return importer.skippedCount;
     }
 
-    private void writeRow(ByteString key, ByteString value) throws InterruptedException {
+    private ChangeConsumer addDeletes(RowConsumer rows) {
+        return new ChangeConsumer() {
+            @Override
+            public void acceptRow(ByteString key, ByteString value) throws InterruptedException {
+                rows.acceptRow(key, value);
+            }
+
+            @Override
+            public void acceptDelete(ByteString key) throws InterruptedException {
+                sendWrite(OperationKind.OPERATION_KIND_DELETE, key, ByteString.EMPTY);
+            }
+        };
+    }
+
+    private void sendWrite(OperationKind operation, ByteString key, ByteString value) throws InterruptedException {
         while (pendingBytes > MAX_PENDING_BYTES || pendingWrites.containsKey(key)) {
             awaitOldestWrite();
         }
         int byteCount = ROW_OVERHEAD_BYTES + key.size() + value.size();
         pendingBytes += byteCount;
-        pendingWrites.put(key, new PendingWrite(byteCount, operations.sendOperation(kind, key, value)));
+        pendingWrites.put(key, new PendingWrite(byteCount, operations.sendOperation(operation, key, value)));
     }
 
     private void awaitOldestWrite() throws InterruptedException {
         PendingWrite write = pendingWrites.removeFirst();
         pendingBytes -= write.byteCount();
-        if (Failures.awaitDefiniteResult(write.result()).status() == DataResult.Status.NO_MATCH) {
+        if (Failures.awaitDefiniteResult(write.result()).status() == DataResult.Status.NO_MATCH
+                && kind == OperationKind.OPERATION_KIND_SET_IF_ABSENT) {
             skippedCount++;
         }
     }

@@ -11,7 +11,6 @@ import com.google.protobuf.ByteString;
 import io.shardfence.api.backup.SnapshotReader.RowConsumer;
 import io.shardfence.httpapi.RowLineWriter;
 import io.shardfence.protocol.Limits;
-import io.shardfence.protocol.wire.Row;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -36,9 +35,12 @@ public final class RowLineReader {
                     .build())
             .build();
 
+    /** {@code value} is null in a delete. */
+    private record Change(ByteString key, @Nullable ByteString value) {}
+
     private RowLineReader() {}
 
-    /** Throws an IllegalArgumentException that names the first invalid line. */
+    /** Throws an IllegalArgumentException that names the first invalid line. A delete is invalid unless {@code consumer} is a {@link ChangeConsumer}. */
     public static void readRows(Path path, RowConsumer consumer) throws IOException, InterruptedException {
         try (InputStream input = Files.newInputStream(path)) {
             readRows(path, input, consumer);
@@ -48,25 +50,36 @@ public final class RowLineReader {
     /** Leaves {@code input} open. {@code path} only names it in errors. */
     static void readRows(Path path, InputStream input, RowConsumer consumer) throws IOException, InterruptedException {
         try (JsonParser parser = createParser(input).disable(JsonParser.Feature.AUTO_CLOSE_SOURCE)) {
-            for (Row row = readRow(path, parser); row != null; row = readRow(path, parser)) {
-                consumer.acceptRow(row.getKey(), row.getValue());
+            for (Change row = readRow(path, parser); row != null; row = readRow(path, parser)) {
+                if (row.value() != null) {
+                    consumer.acceptRow(row.key(), row.value());
+                } else if (consumer instanceof ChangeConsumer changes) {
+                    changes.acceptDelete(row.key());
+                } else {
+                    throw new UnexpectedDeleteException(
+                            path, parser.currentLocation().getLineNr());
+                }
             }
         }
     }
 
-    /** Jackson's own reader of UTF-16 would replace an unpaired surrogate without an error. */
-    private static JsonParser createParser(InputStream input) throws IOException {
-        BOMInputStream text = BOMInputStream.builder()
+    static BOMInputStream skipByteOrderMark(InputStream input) throws IOException {
+        return BOMInputStream.builder()
                 .setInputStream(input)
                 .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
                 .get();
+    }
+
+    /** Jackson's own reader of UTF-16 would replace an unpaired surrogate without an error. */
+    private static JsonParser createParser(InputStream input) throws IOException {
+        BOMInputStream text = skipByteOrderMark(input);
         return text.hasBOM() && !text.hasBOM(ByteOrderMark.UTF_8)
                 ? JSON.createParser(new InputStreamReader(
                         text, Charset.forName(text.getBOMCharsetName()).newDecoder()))
                 : JSON.createParser(text);
     }
 
-    private static @Nullable Row readRow(Path path, JsonParser parser) throws IOException {
+    private static @Nullable Change readRow(Path path, JsonParser parser) throws IOException {
         try {
             return parser.nextToken() == null ? null : parseObject(parser);
         } catch (CharacterCodingException e) {
@@ -80,10 +93,10 @@ public final class RowLineReader {
         }
     }
 
-    private static Row parseObject(JsonParser parser) throws IOException {
+    private static Change parseObject(JsonParser parser) throws IOException {
         requireValid(parser.currentToken() == JsonToken.START_OBJECT, "a row must be a JSON object");
         List<ByteString> keys = new ArrayList<>();
-        List<ByteString> values = new ArrayList<>();
+        List<@Nullable ByteString> values = new ArrayList<>();
         for (String field = parser.nextFieldName();
                 field != null && keys.size() + values.size() <= 2;
                 field = parser.nextFieldName()) {
@@ -92,13 +105,17 @@ public final class RowLineReader {
                     keys.add(parseBytes(parser, field, Limits.MAX_KEY_BYTES));
                 case RowLineWriter.VALUE_FIELD, RowLineWriter.VALUE_FIELD + RowLineWriter.BASE64_SUFFIX ->
                     values.add(parseBytes(parser, field, Limits.MAX_VALUE_BYTES));
+                case RowLineWriter.DELETED_FIELD -> {
+                    requireValid(parser.nextToken() == JsonToken.VALUE_TRUE, field + " must be true");
+                    values.add(null);
+                }
                 default -> throw new IllegalArgumentException("unknown field '" + field + "'");
             }
         }
         requireValid(
                 keys.size() == 1 && values.size() == 1,
-                "a row needs one of key and key_base64, and one of value and value_base64");
-        return Row.newBuilder().setKey(keys.get(0)).setValue(values.get(0)).build();
+                "a row needs one of key and key_base64, and one of value and value_base64, or else deleted");
+        return new Change(keys.get(0), values.get(0));
     }
 
     private static ByteString parseBytes(JsonParser parser, String field, int maxBytes) throws IOException {

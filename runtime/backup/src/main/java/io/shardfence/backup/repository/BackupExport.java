@@ -1,0 +1,129 @@
+package io.shardfence.backup.repository;
+
+import com.google.protobuf.ByteString;
+import io.shardfence.api.backup.ChangeConsumer;
+import io.shardfence.api.backup.RowSelection;
+import io.shardfence.api.backup.SnapshotReader.RowConsumer;
+import io.shardfence.protocol.env.LoadWorkers;
+import io.shardfence.protocol.wire.BackupRun;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the selected rows of a backup, or their differences from another backup, in row order and on the caller's thread. */
+public final class BackupExport {
+    private final BackupReader backup;
+    private final RowSelection selection;
+
+    public BackupExport(BackupReader backup, RowSelection selection) {
+        this.backup = backup;
+        this.selection = selection;
+    }
+
+    public void readRows(RowConsumer consumer) throws IOException, InterruptedException {
+        LoadWorkers.RowReader reader = backup.createRowReader();
+        for (RowSelection.Range range : selection.listRanges()) {
+            BackupReader.readPositions(reader, range.firstPosition(), range.lastPosition(), (key, value) -> {
+                if (selection.containsKey(key)) {
+                    consumer.acceptRow(key, value);
+                }
+            });
+        }
+    }
+
+    /**
+     * Reads the writes and deletes that turn the rows of {@code base} into those of this backup. {@code base} may be any backup of the
+     * same repository, also a later one. Of the runs that both share, only the blocks with a changed key are read.
+     */
+    public void readChanges(BackupReader base, ChangeConsumer consumer) throws IOException, InterruptedException {
+        RunCursor.Caches caches = backup.createCaches();
+        for (RowSelection.Range range : selection.listRanges()) {
+            long lastPosition;
+            long position = range.firstPosition();
+            do {
+                BackupReader.RunSpan baseSpan = base.findRuns(position, range.lastPosition());
+                BackupReader.RunSpan span = backup.findRuns(position, baseSpan.lastPosition());
+                lastPosition = span.lastPosition();
+                new SpanComparison(caches, position, lastPosition).compareRuns(baseSpan.runs(), span.runs(), consumer);
+                position = lastPosition + 1;
+            } while (lastPosition != range.lastPosition());
+        }
+    }
+
+    /** Compares the two backups between two positions, both inclusive, at which neither changes its runs. */
+    private final class SpanComparison {
+        private final RunCursor.Caches caches;
+        private final long firstPosition;
+        private final long lastPosition;
+        /** The oldest runs, which both backups have. A key that is in no other run is the same in both. */
+        private List<BackupRun> sharedRuns = List.of();
+
+        private @Nullable MergeCursor shared;
+
+        SpanComparison(RunCursor.Caches caches, long firstPosition, long lastPosition) {
+            this.caches = caches;
+            this.firstPosition = firstPosition;
+            this.lastPosition = lastPosition;
+        }
+
+        void compareRuns(List<BackupRun> baseRuns, List<BackupRun> runs, ChangeConsumer consumer)
+                throws IOException, InterruptedException {
+            int baseEnd = baseRuns.size();
+            int end = runs.size();
+            for (; baseEnd > 0 && end > 0 && baseRuns.get(baseEnd - 1).equals(runs.get(end - 1)); end--) {
+                baseEnd--;
+            }
+            sharedRuns = runs.subList(end, runs.size());
+            MergeCursor before = new MergeCursor(caches, baseRuns.subList(0, baseEnd), firstPosition, lastPosition);
+            MergeCursor after = new MergeCursor(caches, runs.subList(0, end), firstPosition, lastPosition);
+            for (RunCursor next = findFirst(before, after); next != null; next = findFirst(before, after)) {
+                ByteString key = next.getRow().getKey();
+                if (selection.containsKey(key)) {
+                    ByteString value = findValue(after, next);
+                    if (!Objects.equals(value, findValue(before, next))) {
+                        if (value == null) {
+                            consumer.acceptDelete(key);
+                        } else {
+                            consumer.acceptRow(key, value);
+                        }
+                    }
+                }
+                // The first move may change `next`.
+                boolean isInAfter = findAtKey(after, next) != null;
+                if (findAtKey(before, next) != null) {
+                    before.advance();
+                }
+                if (isInAfter) {
+                    after.advance();
+                }
+            }
+        }
+
+        /** Returns the value at the key of {@code target} in the backup that has {@code unshared}, or null if it has no such row. */
+        private @Nullable ByteString findValue(MergeCursor unshared, RunCursor target) throws IOException {
+            RunCursor state = findAtKey(unshared, target);
+            if (state == null) {
+                if (shared == null) {
+                    shared = new MergeCursor(caches, sharedRuns, target.getPosition(), lastPosition, true);
+                }
+                shared.skipTo(target);
+                state = findAtKey(shared, target);
+            }
+            return state == null || state.holdsDeletes() ? null : state.getRow().getValue();
+        }
+    }
+
+    private static @Nullable RunCursor findAtKey(MergeCursor merge, RunCursor target) {
+        RunCursor head = merge.findHead();
+        return head != null && head.compareKeys(target) == 0 ? head : null;
+    }
+
+    private static @Nullable RunCursor findFirst(MergeCursor first, MergeCursor second) {
+        RunCursor firstHead = first.findHead();
+        RunCursor secondHead = second.findHead();
+        return firstHead == null || (secondHead != null && secondHead.compareKeys(firstHead) < 0)
+                ? secondHead
+                : firstHead;
+    }
+}

@@ -1,0 +1,48 @@
+package io.shardfence.api.backup;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class KeyListFileTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void readsFilesAsEditorsSaveThem() throws IOException {
+        for (byte[] contents : List.of(
+                "a b\ncafé\n".getBytes(UTF_8),
+                "a b\r\n\r\ncafé".getBytes(UTF_8),
+                "\uFEFFa b\rcafé\r".getBytes(UTF_8),
+                "\uFEFFa b\r\ncafé\r\n".getBytes(UTF_16LE))) {
+            assertThat(readKeys(contents)).containsExactly("a b", "café");
+        }
+    }
+
+    @Test
+    void namesWhatIsWrongWithAFile() {
+        assertThatThrownBy(() -> readKeys("café\n".getBytes(ISO_8859_1))).hasMessageContaining("not valid UTF-8");
+        assertThatThrownBy(() -> readKeys("key\n".getBytes(UTF_16LE))).hasMessageContaining("NUL character");
+        assertThatThrownBy(() -> readKeys(("key\n" + "k".repeat(1025)).getBytes(UTF_8)))
+                .hasMessageContaining("line 2: the key has 1025 bytes");
+        assertThatThrownBy(() -> readKeys("k\n".repeat(1_000_001).getBytes(UTF_8)))
+                .hasMessageContaining("more than 1000000 keys");
+        assertThatThrownBy(() -> KeyListFile.readKeys(directory)).hasMessageContaining("is a directory");
+    }
+
+    private List<String> readKeys(byte[] contents) throws IOException {
+        return KeyListFile.readKeys(Files.write(directory.resolve("keys"), contents)).stream()
+                .map(ByteString::toStringUtf8)
+                .toList();
+    }
+}
