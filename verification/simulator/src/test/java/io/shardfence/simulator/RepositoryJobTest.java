@@ -9,6 +9,7 @@ import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.env.Tracer;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.BackupScheduleState;
 import io.shardfence.protocol.wire.BackupSpec;
 import io.shardfence.protocol.wire.BeginRepositoryJobCommand;
 import io.shardfence.protocol.wire.CoordinatorAction;
@@ -16,6 +17,8 @@ import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.JobCall;
 import io.shardfence.protocol.wire.JobCalls;
 import io.shardfence.protocol.wire.JobState;
+import io.shardfence.protocol.wire.NodeInfo;
+import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.PruneSpec;
 import io.shardfence.protocol.wire.ShardInfo;
@@ -34,6 +37,8 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Backup and prune jobs meet one fault at a chosen stage. The history checker judges every backup's rows. */
 class RepositoryJobTest {
@@ -298,6 +303,55 @@ class RepositoryJobTest {
 
         assertThat(repository.listPublishedIds()).hasSizeGreaterThan(3).startsWith("backup-00000");
         assertThat(repository.listFullBackupIds()).containsExactly("backup-00000", "backup-00001");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3})
+    void scheduleGoesOnWithoutAServerThatSeesALaterCopy(int serverIndex) {
+        sendRequest(repository.createScheduleRequest("on", 20_000));
+        String before = awaitIdleScheduleAfter("").getBackup();
+
+        repository.showCopy(listServers().get(serverIndex));
+        BackupScheduleState after =
+                awaitIdleScheduleAfter(awaitIdleScheduleAfter(before).getBackup());
+
+        assertThat(after.getProblemsList()).isEmpty();
+        assertThat(repository.listPublishedIds()).contains(after.getBackup());
+        assertThat(simulation.readJob(after.getBackupJob()).getNoticesList())
+                .anyMatch(notice -> notice.contains("this is a copy"));
+        simulation.checkHistory();
+    }
+
+    @Test
+    void scheduleFailsIfNoMajoritySeesOneRepository() {
+        sendRequest(repository.createScheduleRequest("on", 20_000));
+        awaitIdleScheduleAfter("");
+
+        listServers().subList(0, 2).forEach(repository::showCopy);
+        dropsCall = call -> call.getTask().hasCleanUp();
+        simulation.getScheduler().runFor(40_000);
+
+        assertThat(simulation.readStatus().getBackupSchedule().getBackupFailure())
+                .contains("do some see a copy");
+    }
+
+    private List<Integer> listServers() {
+        return cluster.getTopology().getNodesList().stream()
+                .filter(node -> node.getRole() == NodeRole.NODE_ROLE_SERVER)
+                .map(NodeInfo::getId)
+                .toList();
+    }
+
+    /** Waits until the schedule has published a backup after {@code backupId}, and no job is active. */
+    private BackupScheduleState awaitIdleScheduleAfter(String backupId) {
+        simulation.waitWhile(() -> {
+            simulation.getScheduler().runFor(100);
+            StatusReply status = simulation.readStatus();
+            return status.getBackupSchedule().getBackup().compareTo(backupId) > 0 && status.getActiveJobsCount() == 0
+                    ? Optional.empty()
+                    : Optional.of(Protos.formatMessage(status.getBackupSchedule()));
+        });
+        return simulation.readStatus().getBackupSchedule();
     }
 
     private void submitBackup(String job) {

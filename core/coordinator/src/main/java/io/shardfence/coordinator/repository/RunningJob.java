@@ -82,9 +82,12 @@ public final class RunningJob {
     public RepositoryAccess getAccess() {
         BeginRepositoryJobCommand command = getRecord().getCommand();
         return Repositories.createAccess(command.getRepository(), secrets.getSecrets(getId())).toBuilder()
-                .setMarker(command.getSubmission().getMarker())
+                .setMarker(
+                        getRecord().getMarker().isEmpty()
+                                ? command.getSubmission().getMarker()
+                                : getRecord().getMarker())
                 .setUsesServerKey(command.getSubmission().getUsesServerKey())
-                .setKeepsMarker(command.getSubmission().getScheduled())
+                .setKeepsMarker(lacksOwnMarker())
                 .build();
     }
 
@@ -172,6 +175,12 @@ public final class RunningJob {
     /** Sets {@code Job.waiting_for}, until a step replaces the state. The empty string clears it. */
     public void setWaitReason(String reason) {
         waitReason = truncateText(reason);
+    }
+
+    /** Returns whether the job still uses the marker of its schedule. */
+    boolean lacksOwnMarker() {
+        return getRecord().getCommand().getSubmission().getScheduled()
+                && getRecord().getMarker().isEmpty();
     }
 
     boolean hasUnappliedStep() {

@@ -235,7 +235,11 @@ abstract class StagedDriver implements RepositoryJobDriver {
     }
 
     private void restartStage() {
-        startStage(job.getRecord().getState());
+        if (job.lacksOwnMarker()) {
+            waitUntil("a live server", () -> !listUsableServers().isEmpty(), () -> new MarkerVote(this).start());
+        } else {
+            startStage(job.getRecord().getState());
+        }
     }
 
     private void replaceScope() {

@@ -79,6 +79,9 @@ final class RepositoryJobActions {
             step.getFinishedItemsList().forEach(items::set);
             record.setFinishedItems(ByteString.copyFrom(items.toByteArray()));
         }
+        if (!step.getMarker().isEmpty()) {
+            record.setMarker(step.getMarker());
+        }
         if (step.hasProgress()) {
             job.setProgress(step.getProgress());
         }

@@ -77,7 +77,8 @@ public final class ScheduleActions {
         BackupScheduleState.Builder updated =
                 record.toBuilder().setBackupFailure(job.getFailure().getReason());
         if (job.hasResult()) {
-            updated.setCutTimeUs(job.getResult().getBackup().getTimeUs())
+            updated.setBackup(job.getResult().getBackup().getBackup())
+                    .setCutTimeUs(job.getResult().getBackup().getTimeUs())
                     .setNeedsFullBackup(record.getNeedsFullBackup()
                             && job.getResult().getBackup().getIncremental())
                     .setPublishTimeUs(job.getEndTimeUs())

@@ -107,6 +107,7 @@ public final class RepositoryTasks {
             case PROBE ->
                 result.addAllPendingIds(catalog.listPendingIds())
                         .setHasBackups(!catalog.listBackupIds().isEmpty());
+            case MARK -> result.setHasMarker(JobMarkers.markRepository(repository, task.getMark()));
             case PREPARE_BACKUP -> result.setPrepared(steps.prepareBackup(task.getPrepareBackup()));
             case ASSEMBLE_BACKUP -> steps.assembleBackup(task.getAssembleBackup());
             case PUBLISH_BACKUP ->

@@ -3,6 +3,7 @@ package io.shardfence.backup.repository;
 import io.shardfence.protocol.wire.PruneSpec;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -22,15 +23,30 @@ final class Retention {
         Set<String> keptIds =
                 new TreeSet<>(ids.subList(Math.max(0, ids.size() - Math.max(1, spec.getKeep())), ids.size()));
         if (spec.getKeepWithinMs() > 0) {
-            long newestMs = Catalog.getBeginTime(ids.get(ids.size() - 1)).toEpochMilli();
-            ids.stream()
-                    .filter(id -> newestMs - Catalog.getBeginTime(id).toEpochMilli() <= spec.getKeepWithinMs())
-                    .forEach(keptIds::add);
+            keptIds.addAll(selectWithin(ids, spec.getKeepWithinMs()));
         }
         keptIds.addAll(selectLastOfPeriods(ids, spec.getKeepDaily(), date -> date));
         keptIds.addAll(selectLastOfPeriods(ids, spec.getKeepMonthly(), date -> date.withDayOfMonth(1)));
         keptIds.addAll(selectLastOfPeriods(ids, spec.getKeepYearly(), date -> date.withDayOfYear(1)));
         return List.copyOf(keptIds);
+    }
+
+    /**
+     * Returns the backups that began at most {@code durationMs} before the newest, and the one that was the newest at the start of that
+     * period. So the first backup after a longer gap never replaces all earlier ones.
+     */
+    private static List<String> selectWithin(List<String> ids, long durationMs) {
+        long newestMs = Catalog.getBeginTime(ids.get(ids.size() - 1)).toEpochMilli();
+        List<String> selectedIds = new ArrayList<>();
+        boolean coversStart = false;
+        for (int index = ids.size() - 1; index >= 0; index--) {
+            long ageMs = newestMs - Catalog.getBeginTime(ids.get(index)).toEpochMilli();
+            if (ageMs <= durationMs || !coversStart) {
+                selectedIds.add(ids.get(index));
+            }
+            coversStart |= ageMs >= durationMs;
+        }
+        return selectedIds;
     }
 
     /** Returns the last backup of each of the latest {@code periodCount} periods, in UTC, that have one. */

@@ -36,6 +36,19 @@ class RetentionTest {
                 .containsExactly(0, 2, 5, 6);
     }
 
+    @Test
+    void firstBackupAfterALongerGapKeepsTheLastOneBeforeIt() {
+        PruneSpec spec = PruneSpec.newBuilder()
+                .setKeepWithinMs(Duration.ofDays(2).toMillis())
+                .build();
+        List<String> ids = createIds(
+                "20260101T010000", "20260102T010000", "20260301T010000", "20260302T010000", "20260303T020000");
+
+        assertThat(Retention.selectBackups(ids.subList(0, 3), spec)).isEqualTo(ids.subList(1, 3));
+        assertThat(Retention.selectBackups(ids.subList(0, 4), spec)).isEqualTo(ids.subList(1, 4));
+        assertThat(Retention.selectBackups(ids, spec)).isEqualTo(ids.subList(2, 5));
+    }
+
     private static List<Integer> selectIndexes(PruneSpec.Builder spec) {
         return Retention.selectBackups(IDS, spec.build()).stream()
                 .map(IDS::indexOf)

@@ -49,7 +49,7 @@ import java.util.stream.IntStream;
 
 /**
  * Stands in for the repository of backup, verify and prune jobs. A task takes effect after a random delay, also if it was cancelled or
- * its server has crashed meanwhile, as a request to S3 can. The marker of each job is its id.
+ * its server has crashed meanwhile, as a request to S3 can. The marker of a job that a command submits is its id.
  */
 public final class MemoryRepository extends MemoryUploads {
     public static final RepositorySecrets SECRETS = RepositorySecrets.newBuilder()
@@ -72,6 +72,10 @@ public final class MemoryRepository extends MemoryUploads {
 
     private final Set<String> damagedIds = new TreeSet<>();
 
+    /** Those that servers have written. */
+    private final Set<String> markers = new TreeSet<>();
+
+    private final Map<Integer, BackupWorkers> copiesByServer = new TreeMap<>();
     private int startedUploadCount;
     private String expiredToken = "";
 
@@ -147,6 +151,12 @@ public final class MemoryRepository extends MemoryUploads {
         damagedIds.add(id);
     }
 
+    /** From now on, {@code server} sees a copy with the present backups and markers. Any change to it except a marker is a violation. */
+    public void showCopy(int server) {
+        copiesByServer.put(server, new RepositoryCopy(cluster.getScheduler(), markers, listPublishedIds()));
+        connectServers();
+    }
+
     public List<String> listFullBackupIds() {
         return backupsById.keySet().stream()
                 .filter(id -> getBackup(id).fullBackupId.equals(id))
@@ -196,7 +206,7 @@ public final class MemoryRepository extends MemoryUploads {
     }
 
     private void connectServers() {
-        cluster.getAllNodes().forEach(node -> node.setBackupWorkers(this));
+        cluster.getAllNodes().forEach(node -> node.setBackupWorkers(copiesByServer.getOrDefault(node.getId(), this)));
     }
 
     private void runTask(RepositoryTask task, String job, TaskResult.Builder result) {
@@ -204,6 +214,12 @@ public final class MemoryRepository extends MemoryUploads {
             case PROBE ->
                 result.addAllPendingIds(listIds(backup -> backup.isPending))
                         .setHasBackups(!listPublishedIds().isEmpty());
+            case MARK -> {
+                if (task.getMark().getWrites()) {
+                    markers.add(task.getMark().getMarker());
+                }
+                result.setHasMarker(markers.contains(task.getMark().getMarker()));
+            }
             case PREPARE_BACKUP -> result.setPrepared(prepareBackup(job, task.getPrepareBackup()));
             case ASSEMBLE_BACKUP -> result.setOutcome(assembleBackup(task.getAssembleBackup()));
             case PUBLISH_BACKUP -> result.getResultBuilder().setBackup(publishBackup(task.getPublishBackup()));
