@@ -1,5 +1,7 @@
 package io.shardfence.shard.backup;
 
+import static io.shardfence.shard.context.QueryReplies.createReply;
+
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.BackupQuery;
@@ -16,8 +18,6 @@ import io.shardfence.protocol.wire.ShardQueryReply;
 import io.shardfence.protocol.wire.TakeCut;
 import io.shardfence.raft.Replica;
 import io.shardfence.shard.context.Proposals;
-import io.shardfence.shard.context.ServerContext;
-import io.shardfence.shard.query.QueryHandler;
 import io.shardfence.shard.request.OperationHandler;
 import io.shardfence.shard.state.ShardState;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
@@ -41,7 +41,7 @@ public final class BackupCuts {
 
     private static final int MAX_BACKUP_COUNT = 4;
 
-    private final ServerContext server;
+    private final BackupContext server;
     private final ShardState state;
     private final Replica replica;
     private final Proposals proposals;
@@ -80,7 +80,7 @@ public final class BackupCuts {
     }
 
     public BackupCuts(
-            ServerContext server,
+            BackupContext server,
             ShardState state,
             Replica replica,
             Proposals proposals,
@@ -124,13 +124,13 @@ public final class BackupCuts {
                         case CUT_ACTION_OPEN_SNAPSHOT ->
                             useCut(
                                     query,
-                                    cut -> QueryHandler.createReply(ResultCode.RESULT_CODE_OK)
+                                    cut -> createReply(ResultCode.RESULT_CODE_OK)
                                             .setSnapshotId(cut.openSnapshot()));
                         case CUT_ACTION_RELEASE -> {
                             releaseBackup(query.getBackupId());
-                            yield QueryHandler.createReply(ResultCode.RESULT_CODE_OK);
+                            yield createReply(ResultCode.RESULT_CODE_OK);
                         }
-                        case UNRECOGNIZED -> QueryHandler.createReply(ResultCode.RESULT_CODE_INVALID);
+                        case UNRECOGNIZED -> createReply(ResultCode.RESULT_CODE_INVALID);
                     });
         }
     }
@@ -221,7 +221,7 @@ public final class BackupCuts {
     private void takeCut(BackupQuery query, Consumer<ShardQueryReply.Builder> respond) {
         TakeCut request = query.getTakeCut();
         if (request.getMaxPauseMs() < 0 || request.getMaxPauseMs() > Limits.MAX_CUT_PAUSE_MS) {
-            respond.accept(QueryHandler.createReply(ResultCode.RESULT_CODE_INVALID));
+            respond.accept(createReply(ResultCode.RESULT_CODE_INVALID));
             return;
         }
         Backup backup = retainBackup(request.getBackupId());
@@ -231,7 +231,7 @@ public final class BackupCuts {
                 boolean lacksBaseCut = query.hasBaseCut() && !state.getHistory().containsEntry(query.getBaseCut());
                 respond.accept(
                         backup.pinned == null
-                                ? QueryHandler.createReply(ResultCode.RESULT_CODE_SNAPSHOT_EXPIRED)
+                                ? createReply(ResultCode.RESULT_CODE_SNAPSHOT_EXPIRED)
                                 : describeCut(backup.pinned.getCut().toBuilder()
                                         .setLacksBaseCut(lacksBaseCut)
                                         .build()));
@@ -239,8 +239,7 @@ public final class BackupCuts {
 
             @Override
             public void onLeadershipLost() {
-                respond.accept(QueryHandler.createReply(ResultCode.RESULT_CODE_NOT_LEADER)
-                        .setLeaderNode(replica.getLeader()));
+                respond.accept(createReply(ResultCode.RESULT_CODE_NOT_LEADER).setLeaderNode(replica.getLeader()));
             }
         };
         // A repeated request pauses no second time, not even on the next leader if that has the cut.
@@ -261,18 +260,18 @@ public final class BackupCuts {
             reply.setUnchanged(server.rules().isCutUnchanged(query.getCutIndex(), lastWriteIndex));
             backup.pauseRelease.run();
         }
-        return QueryHandler.createReply(ResultCode.RESULT_CODE_OK).setBackup(reply);
+        return createReply(ResultCode.RESULT_CODE_OK).setBackup(reply);
     }
 
     private ShardQueryReply.Builder useCut(BackupQuery query, Function<PinnedCut, ShardQueryReply.Builder> user) {
         if (!backups.containsKey(query.getBackupId())) {
-            return QueryHandler.createReply(ResultCode.RESULT_CODE_SNAPSHOT_EXPIRED);
+            return createReply(ResultCode.RESULT_CODE_SNAPSHOT_EXPIRED);
         }
         PinnedCut cut = retainBackup(query.getBackupId()).findCut(query.getCutIndex());
         if (cut != null) {
             return user.apply(cut);
         }
-        return QueryHandler.createReply(
+        return createReply(
                 replica.getAppliedIndex() < query.getCutIndex()
                         ? ResultCode.RESULT_CODE_UNAVAILABLE
                         : ResultCode.RESULT_CODE_SNAPSHOT_EXPIRED);
@@ -282,7 +281,7 @@ public final class BackupCuts {
         List<Integer> nodes = Stream.concat(Stream.of(server.env().nodeId()), replica.getMembers().stream())
                 .distinct()
                 .toList();
-        return QueryHandler.createReply(ResultCode.RESULT_CODE_OK)
+        return createReply(ResultCode.RESULT_CODE_OK)
                 .setBackup(BackupReply.newBuilder()
                         .setCut(cut.toBuilder().setShard(state.getShard()).addAllNodes(nodes)));
     }

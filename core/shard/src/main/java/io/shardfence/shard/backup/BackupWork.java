@@ -8,7 +8,7 @@ import io.shardfence.protocol.wire.ShardQueryReply;
 import io.shardfence.protocol.wire.UploadCut;
 import io.shardfence.protocol.wire.WorkProgress;
 import io.shardfence.shard.context.JobSecrets;
-import io.shardfence.shard.query.QueryHandler;
+import io.shardfence.shard.context.QueryReplies;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -35,12 +35,12 @@ public final class BackupWork {
 
     ShardQueryReply.Builder pollUpload(PinnedCut cut, UploadCut request) {
         return workers == null
-                ? QueryHandler.createReply(ResultCode.RESULT_CODE_INVALID)
+                ? QueryReplies.createReply(ResultCode.RESULT_CODE_INVALID)
                 : createReply(cut.pollUpload(workers, request));
     }
 
     private static ShardQueryReply.Builder createReply(WorkProgress progress) {
-        return QueryHandler.createReply(ResultCode.RESULT_CODE_OK)
+        return QueryReplies.createReply(ResultCode.RESULT_CODE_OK)
                 .setBackup(BackupReply.newBuilder().setProgress(progress));
     }
 }

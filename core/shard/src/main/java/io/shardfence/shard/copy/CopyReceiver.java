@@ -9,7 +9,6 @@ import io.shardfence.protocol.wire.StagingReport;
 import io.shardfence.protocol.wire.TableReply;
 import io.shardfence.raft.Replica;
 import io.shardfence.shard.context.Proposals;
-import io.shardfence.shard.context.ServerContext;
 import io.shardfence.shard.state.Copy;
 import io.shardfence.shard.state.ShardProbe;
 import io.shardfence.shard.state.ShardState;
@@ -26,7 +25,7 @@ public final class CopyReceiver implements StagingQueue.Listener {
     private static final long MAX_WAITING_BYTES = 16 << 20;
     private static final long MAX_UNAPPLIED_BYTES = 16 << 20;
 
-    private final ServerContext server;
+    private final CopyContext server;
     private final ShardState state;
     private final Replica replica;
     private final Proposals proposals;
@@ -43,7 +42,7 @@ public final class CopyReceiver implements StagingQueue.Listener {
     record Arrival(int peer, CopyRequest request, long timeMs) {}
 
     public CopyReceiver(
-            ServerContext server, ShardState state, Replica replica, Proposals proposals, ReplicaTables tables) {
+            CopyContext server, ShardState state, Replica replica, Proposals proposals, ReplicaTables tables) {
         this.server = server;
         this.state = state;
         this.replica = replica;
@@ -51,7 +50,7 @@ public final class CopyReceiver implements StagingQueue.Listener {
         staging = new StagingQueue(server, state, replica, proposals, tables, this);
     }
 
-    public static void sendReply(ServerContext server, int peer, CopyRequest request, CopyReply.Builder reply) {
+    public static void sendReply(CopyContext server, int peer, CopyRequest request, CopyReply.Builder reply) {
         reply.setDonor(request.getDonor())
                 .setCopyId(request.getCopyId())
                 .setRequestId(request.getRequestId())

@@ -4,7 +4,6 @@ import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.CopyReply;
 import io.shardfence.protocol.wire.CopyRequest;
 import io.shardfence.protocol.wire.Envelope;
-import io.shardfence.shard.context.ServerContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +16,7 @@ final class CopyRequests {
     private static final long MIN_TIMEOUT_MS = 500;
     private static final long MAX_TIMEOUT_MS = 4_000;
 
-    private final ServerContext server;
+    private final CopyContext server;
     private final ArrayDeque<Sent> inFlight = new ArrayDeque<>();
     private long timeoutMs = 2 * MIN_TIMEOUT_MS;
     private long lastPendingReplyMs = Long.MIN_VALUE;
@@ -35,7 +34,7 @@ final class CopyRequests {
         }
     }
 
-    CopyRequests(ServerContext server) {
+    CopyRequests(CopyContext server) {
         this.server = server;
     }
 

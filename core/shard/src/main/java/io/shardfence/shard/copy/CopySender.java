@@ -12,7 +12,6 @@ import io.shardfence.protocol.wire.CopyState;
 import io.shardfence.protocol.wire.CopyWaitReason;
 import io.shardfence.raft.Replica;
 import io.shardfence.raft.host.RaftHost;
-import io.shardfence.shard.context.ServerContext;
 import io.shardfence.shard.copy.CopyRequests.Sent;
 import io.shardfence.shard.state.Copy;
 import io.shardfence.shard.state.CopySource;
@@ -56,7 +55,7 @@ public final class CopySender {
     private static final int BATCHES_PER_DISK = 512;
     private static final int REQUEST_OVERHEAD_BYTES = 1 << 10;
 
-    private final ServerContext server;
+    private final CopyContext server;
     private final ShardState state;
     private final Replica replica;
     private final Copy copy;
@@ -121,7 +120,7 @@ public final class CopySender {
     }
 
     CopySender(
-            ServerContext server,
+            CopyContext server,
             ShardState state,
             Replica replica,
             Copy copy,
@@ -147,7 +146,7 @@ public final class CopySender {
     }
 
     /** Each replica fetches a file within its own server's rate limit, whereas rows in the log reach followers unasked. */
-    private static long getMinTableCopyBytes(ServerContext server) {
+    private static long getMinTableCopyBytes(CopyContext server) {
         long minBytes = server.rules().getMinTableCopyBytes();
         return server.pacer().hasRateLimit() ? Math.min(minBytes, Limits.MIN_RATE_LIMITED_TABLE_COPY_BYTES) : minBytes;
     }

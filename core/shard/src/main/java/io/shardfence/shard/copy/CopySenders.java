@@ -2,7 +2,6 @@ package io.shardfence.shard.copy;
 
 import io.shardfence.protocol.wire.CopyState;
 import io.shardfence.raft.Replica;
-import io.shardfence.shard.context.ServerContext;
 import io.shardfence.shard.state.Copy;
 import io.shardfence.shard.state.RowAddress;
 import io.shardfence.shard.state.ShardProbe;
@@ -14,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A shard leader's senders: one for each outgoing copy. */
 public final class CopySenders {
-    private final ServerContext server;
+    private final CopyContext server;
     private final ShardState state;
     private final Replica replica;
     private final ExportDelegator delegator;
@@ -24,11 +23,7 @@ public final class CopySenders {
     private boolean isNewLeader = true;
 
     public CopySenders(
-            ServerContext server,
-            ShardState state,
-            Replica replica,
-            ExportDelegator delegator,
-            Runnable onReportChange) {
+            CopyContext server, ShardState state, Replica replica, ExportDelegator delegator, Runnable onReportChange) {
         this.delegator = delegator;
         this.server = server;
         this.state = state;

@@ -8,7 +8,6 @@ import io.shardfence.protocol.wire.ExportRequest;
 import io.shardfence.protocol.wire.ExportStep;
 import io.shardfence.raft.Replica;
 import io.shardfence.raft.host.RaftHost;
-import io.shardfence.shard.context.ServerContext;
 import io.shardfence.shard.state.Copy;
 import io.shardfence.shard.state.CopySource;
 import io.shardfence.shard.state.ShardState;
@@ -25,14 +24,14 @@ public final class FollowerExports {
     /** Bounds the reads that a follower starts while it applies a backlog of steps which the leader has given up. */
     private static final int MAX_READ_COUNT = 1_024;
 
-    private final ServerContext server;
+    private final CopyContext server;
     private final ShardState state;
     private final Replica replica;
     private final IntSupplier ownOrigin;
     private final Long2ObjectLinkedOpenHashMap<Export> exports = new Long2ObjectLinkedOpenHashMap<>();
     private int readCount;
 
-    public FollowerExports(ServerContext server, ShardState state, Replica replica, IntSupplier ownOrigin) {
+    public FollowerExports(CopyContext server, ShardState state, Replica replica, IntSupplier ownOrigin) {
         this.server = server;
         this.state = state;
         this.replica = replica;

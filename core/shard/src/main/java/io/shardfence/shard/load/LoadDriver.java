@@ -13,7 +13,6 @@ import io.shardfence.protocol.wire.ReplicaState;
 import io.shardfence.protocol.wire.ShardEntry;
 import io.shardfence.raft.Replica;
 import io.shardfence.shard.context.Proposals;
-import io.shardfence.shard.context.ServerContext;
 import io.shardfence.shard.copy.CopyReceiver;
 import io.shardfence.shard.state.Copy;
 import io.shardfence.shard.state.ShardState;
@@ -34,7 +33,7 @@ public final class LoadDriver implements Proposals.Listener {
     /** The files of the later ones are built while the oldest is confirmed and committed. */
     private static final int MAX_SEGMENT_COUNT = 3;
 
-    private final ServerContext server;
+    private final LoadContext server;
     private final ShardState state;
     private final Replica replica;
     private final Proposals proposals;
@@ -47,7 +46,7 @@ public final class LoadDriver implements Proposals.Listener {
     private boolean hasUnappliedStep;
 
     public LoadDriver(
-            ServerContext server,
+            LoadContext server,
             ShardState state,
             Replica replica,
             Proposals proposals,

@@ -7,7 +7,6 @@ import io.shardfence.protocol.wire.BuildRequest;
 import io.shardfence.protocol.wire.BuiltTable;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.TableSpec;
-import io.shardfence.shard.context.ServerContext;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -27,7 +26,7 @@ final class RequestedTable {
     /** So many failures suffice to call the source damaged, in a cluster that has more servers. */
     private static final int MAX_VERDICT_COUNT = 5;
 
-    private final ServerContext server;
+    private final LoadContext server;
     private final BuilderSelector builders;
     private final TableSpec spec;
     private final BuildRequest.Builder request;
@@ -44,7 +43,7 @@ final class RequestedTable {
     private long sendTimeMs = Long.MIN_VALUE;
     private boolean rejected;
 
-    RequestedTable(ServerContext server, int shard, BuilderSelector builders, TableSpec spec) {
+    RequestedTable(LoadContext server, int shard, BuilderSelector builders, TableSpec spec) {
         this.server = server;
         this.builders = builders;
         this.spec = spec;

@@ -10,7 +10,6 @@ import io.shardfence.protocol.wire.PrepareMove;
 import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.TableSpec;
 import io.shardfence.raft.host.RaftHost;
-import io.shardfence.shard.context.ServerContext;
 import io.shardfence.shard.copy.CopyReceiver;
 import io.shardfence.shard.state.Copy;
 import io.shardfence.shard.state.ShardProbe;
@@ -31,7 +30,7 @@ final class SegmentSender {
     private static final long REPLY_TIMEOUT_MS = 4_000;
     private static final long RETRY_DELAY_MS = 200;
 
-    private final ServerContext server;
+    private final LoadContext server;
     private final ShardState state;
     private final CopyReceiver receiver;
     private final BuilderSelector builders;
@@ -68,8 +67,7 @@ final class SegmentSender {
         }
     }
 
-    SegmentSender(
-            ServerContext server, ShardState state, CopyReceiver receiver, BuilderSelector builders, Copy segment) {
+    SegmentSender(LoadContext server, ShardState state, CopyReceiver receiver, BuilderSelector builders, Copy segment) {
         this.server = server;
         this.state = state;
         this.receiver = receiver;

@@ -1,5 +1,7 @@
 package io.shardfence.shard.load;
 
+import static io.shardfence.shard.context.QueryReplies.createReply;
+
 import io.shardfence.protocol.Repositories;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.Lane;
@@ -16,7 +18,6 @@ import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.ServeFiles;
 import io.shardfence.protocol.wire.ShardQueryReply;
 import io.shardfence.shard.context.JobSecrets;
-import io.shardfence.shard.query.QueryHandler;
 import io.shardfence.shard.state.TableBuild;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.List;
@@ -89,12 +90,12 @@ public final class TableBuilds {
 
     public void serveFiles(ServeFiles answers, Consumer<ShardQueryReply.Builder> respond) {
         if (workers == null) {
-            respond.accept(QueryHandler.createReply(ResultCode.RESULT_CODE_INVALID));
+            respond.accept(createReply(ResultCode.RESULT_CODE_INVALID));
         } else {
             workers.serveFiles(
                     answers,
                     reads -> respond.accept(
-                            QueryHandler.createReply(ResultCode.RESULT_CODE_OK).addAllFileReads(reads)));
+                            createReply(ResultCode.RESULT_CODE_OK).addAllFileReads(reads)));
         }
     }
 

@@ -9,7 +9,6 @@ import io.shardfence.protocol.wire.Topology;
 import io.shardfence.raft.Replica;
 import io.shardfence.raft.StateMachine;
 import io.shardfence.raft.host.RaftHost;
-import io.shardfence.shard.context.ServerContext;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.Arrays;
 import java.util.Collection;
@@ -21,12 +20,12 @@ import org.slf4j.LoggerFactory;
 final class HostedShards implements StateMachine.Factory {
     private static final Logger LOG = LoggerFactory.getLogger(HostedShards.class);
 
-    private final ServerContext server;
+    private final ServerServices server;
     private final Int2ObjectLinkedOpenHashMap<ShardReplica> replicas = new Int2ObjectLinkedOpenHashMap<>();
     private Topology appliedTopology = Topology.getDefaultInstance();
     private long closedDamagedCount;
 
-    HostedShards(ServerContext server) {
+    HostedShards(ServerServices server) {
         this.server = server;
     }
 

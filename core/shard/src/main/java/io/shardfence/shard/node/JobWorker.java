@@ -13,7 +13,6 @@ import io.shardfence.protocol.wire.ShardQuery;
 import io.shardfence.protocol.wire.ShardQueryReply;
 import io.shardfence.shard.backup.ServerTasks;
 import io.shardfence.shard.context.JobSecrets;
-import io.shardfence.shard.context.ServerContext;
 import io.shardfence.shard.query.QueryHandler;
 import java.util.Map;
 import java.util.TreeMap;
@@ -23,14 +22,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A server's side of repository jobs. It answers the messages of the coordinator's leader. */
 final class JobWorker {
-    private final ServerContext server;
+    private final ServerServices server;
     private final IntFunction<@Nullable ShardReplica> servingShards;
     private final ServerTasks tasks;
     private final DeferredTask replyTask;
     /** The replies of one turn share a message. */
     private final Map<Integer, JobReplies.Builder> repliesByCoordinator = new TreeMap<>();
 
-    JobWorker(ServerContext server, IntFunction<@Nullable ShardReplica> servingShards) {
+    JobWorker(ServerServices server, IntFunction<@Nullable ShardReplica> servingShards) {
         this.server = server;
         this.servingShards = servingShards;
         tasks = new ServerTasks(server.env().scheduler(), server.backupWork());

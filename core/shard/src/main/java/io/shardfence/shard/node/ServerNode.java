@@ -69,7 +69,6 @@ import org.jspecify.annotations.Nullable;
 /** The logic of one server process: any number of shard replicas, without I/O and on one thread. */
 public final class ServerNode implements Endpoint {
     private static final int MAX_REPORTED_ARCHIVE_COUNT = 8;
-    public static final long TICK_INTERVAL_MS = 20;
     private static final long HEARTBEAT_INTERVAL_MS = 500;
     /** Long enough for an acknowledgement to arrive through a relay. */
     private static final long COORDINATOR_SILENCE_TIMEOUT_MS = 4_000;
@@ -83,7 +82,7 @@ public final class ServerNode implements Endpoint {
     private final NodeHistory history;
     private final Verification verification;
     private final RecoveryResponder recoveryResponder;
-    private final ServerContext server;
+    private final ServerServices server;
     private final TransferControl transferControl;
     private final HostedShards shards;
     private final JobWorker jobWorker;
@@ -118,7 +117,7 @@ public final class ServerNode implements Endpoint {
         coordinatorLinks = new CoordinatorLinks(env.withNetwork(relayedClients), directory, history::getId);
         raftHost = new RaftHost(env, logStore, stateStore, new ShardFactory(), options);
         BackupWork backupWork = new BackupWork(env.scheduler());
-        server = new ServerContext(
+        server = new ServerServices(
                 env.withNetwork(coordinatorLinks),
                 rules,
                 stateStore,
@@ -174,7 +173,7 @@ public final class ServerNode implements Endpoint {
         coordinatorHeartbeatTimeMs = server.getNowMs();
         raftHost.start();
         shards.applyTopology(getTopology(), raftHost);
-        server.env().scheduler().repeat(TICK_INTERVAL_MS, this::runTick);
+        server.env().scheduler().repeat(ServerContext.TICK_INTERVAL_MS, this::runTick);
         server.env().scheduler().repeat(HEARTBEAT_INTERVAL_MS, this::sendHeartbeats);
         sendHeartbeats();
         history.addListener(this::onHistoryChange);

@@ -32,7 +32,6 @@ import io.shardfence.raft.StateMachine;
 import io.shardfence.shard.backup.BackupCuts;
 import io.shardfence.shard.backup.OpenSnapshots;
 import io.shardfence.shard.context.Proposals;
-import io.shardfence.shard.context.ServerContext;
 import io.shardfence.shard.copy.CopyReceiver;
 import io.shardfence.shard.copy.CopySender;
 import io.shardfence.shard.copy.CopySenders;
@@ -65,7 +64,7 @@ import org.slf4j.LoggerFactory;
 final class ShardReplica implements StateMachine {
     private static final Logger LOG = LoggerFactory.getLogger(ShardReplica.class);
 
-    private final ServerContext server;
+    private final ServerServices server;
     private final Replica replica;
     private final Runnable onClose;
     private final ShardState state;
@@ -93,7 +92,7 @@ final class ShardReplica implements StateMachine {
     private long appliedIndex;
     private boolean damaged;
 
-    ShardReplica(ServerContext server, int shard, KeyValueStore store, Replica replica, Runnable onClose) {
+    ShardReplica(ServerServices server, int shard, KeyValueStore store, Replica replica, Runnable onClose) {
         this.server = server;
         this.replica = replica;
         this.onClose = onClose;

@@ -3,7 +3,6 @@ package io.shardfence.shard.node;
 import io.shardfence.protocol.wire.CoordinatorHeartbeat;
 import io.shardfence.protocol.wire.TransferLimit;
 import io.shardfence.protocol.wire.TransferResource;
-import io.shardfence.shard.context.ServerContext;
 import io.shardfence.shard.state.Copy;
 import io.shardfence.transfer.Direction;
 import io.shardfence.transfer.Fetch;
@@ -15,9 +14,9 @@ import java.util.List;
 
 /** Passes the operator's limits to a server's pacer, and tells the coordinators what limits its transfers. */
 final class TransferControl {
-    private final ServerContext server;
+    private final ServerServices server;
 
-    TransferControl(ServerContext server) {
+    TransferControl(ServerServices server) {
         this.server = server;
     }
 

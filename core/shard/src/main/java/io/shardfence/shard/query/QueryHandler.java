@@ -1,5 +1,7 @@
 package io.shardfence.shard.query;
 
+import static io.shardfence.shard.context.QueryReplies.createReply;
+
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Disputes;
 import io.shardfence.protocol.RowChecksums;
@@ -22,7 +24,6 @@ import io.shardfence.raft.Replica;
 import io.shardfence.shard.backup.BackupCuts;
 import io.shardfence.shard.backup.OpenSnapshots;
 import io.shardfence.shard.backup.PagedSnapshot;
-import io.shardfence.shard.context.ServerContext;
 import io.shardfence.shard.request.ReadScheduler;
 import io.shardfence.shard.request.StoreReads;
 import io.shardfence.shard.state.Extent;
@@ -44,7 +45,7 @@ public final class QueryHandler {
     private static final int MAX_SCAN_EXTENTS = 1_024;
     private static final int MAX_SCAN_KEYS = 10_000;
 
-    private final ServerContext server;
+    private final QueryContext server;
     private final ShardState state;
     private final Replica replica;
     private final OpenSnapshots snapshots;
@@ -56,17 +57,13 @@ public final class QueryHandler {
     private boolean closed;
 
     public QueryHandler(
-            ServerContext server, ShardState state, Replica replica, OpenSnapshots snapshots, BackupCuts cuts) {
+            QueryContext server, ShardState state, Replica replica, OpenSnapshots snapshots, BackupCuts cuts) {
         this.server = server;
         this.state = state;
         this.replica = replica;
         this.snapshots = snapshots;
         this.cuts = cuts;
         lastRowChangeIndex = replica.getAppliedIndex();
-    }
-
-    public static ShardQueryReply.Builder createReply(ResultCode code) {
-        return ShardQueryReply.newBuilder().setCode(code);
     }
 
     /** Returns the answer of a server that does not serve the shard. */
@@ -77,7 +74,7 @@ public final class QueryHandler {
         return createReply(needsSnapshot ? ResultCode.RESULT_CODE_SNAPSHOT_EXPIRED : ResultCode.RESULT_CODE_NOT_LEADER);
     }
 
-    public static void sendReply(ServerContext server, int peer, ShardQuery query, ShardQueryReply.Builder reply) {
+    public static void sendReply(QueryContext server, int peer, ShardQuery query, ShardQueryReply.Builder reply) {
         server.send(
                 peer,
                 getLane(query),
@@ -199,7 +196,7 @@ public final class QueryHandler {
     }
 
     /** A query counts as a full page, whatever it returns. */
-    static void scheduleRead(ServerContext server, int peer, ShardQuery query, Runnable read) {
+    static void scheduleRead(QueryContext server, int peer, ShardQuery query, Runnable read) {
         ReadScheduler scheduler = server.replies().getReadScheduler();
         scheduler.scheduleRead(
                 peer,

@@ -1,12 +1,13 @@
 package io.shardfence.shard.query;
 
+import static io.shardfence.shard.context.QueryReplies.createReply;
+
 import io.shardfence.protocol.env.DamagedKeysException;
 import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.ShardQuery;
 import io.shardfence.protocol.wire.ShardQueryReply;
 import io.shardfence.raft.RetainedRows;
 import io.shardfence.raft.host.RaftHost;
-import io.shardfence.shard.context.ServerContext;
 import io.shardfence.shard.state.ShardState;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -14,12 +15,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Lets a salvage read the rows that a replica without state keeps until a source has verified its own. */
 public final class RetainedShards {
-    private final ServerContext server;
+    private final QueryContext server;
     private final RaftHost raftHost;
     /** A salvage reads many pages of one shard, and opening a state scans its metadata. */
     private @Nullable SalvageReader lastReader;
 
-    public RetainedShards(ServerContext server, RaftHost raftHost) {
+    public RetainedShards(QueryContext server, RaftHost raftHost) {
         this.server = server;
         this.raftHost = raftHost;
     }
@@ -34,7 +35,7 @@ public final class RetainedShards {
                         .flatMap(rows -> openReader(query.getShard(), rows))
                         .ifPresentOrElse(
                                 reader -> reader.readPage(query.getSalvageRows(), respond),
-                                () -> respond.accept(QueryHandler.createReply(ResultCode.RESULT_CODE_NOT_LEADER))));
+                                () -> respond.accept(createReply(ResultCode.RESULT_CODE_NOT_LEADER))));
     }
 
     private Optional<SalvageReader> openReader(int shard, RetainedRows rows) {

@@ -1,5 +1,7 @@
 package io.shardfence.shard.query;
 
+import static io.shardfence.shard.context.QueryReplies.createReply;
+
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.wire.ResultCode;
@@ -8,7 +10,6 @@ import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.SalvagePage;
 import io.shardfence.protocol.wire.SalvageRows;
 import io.shardfence.protocol.wire.ShardQueryReply;
-import io.shardfence.shard.context.ServerContext;
 import io.shardfence.shard.state.Extent;
 import io.shardfence.shard.state.RowPage;
 import io.shardfence.shard.state.RowSnapshot;
@@ -19,7 +20,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** Reads the rows that one replica still has, up to its next damaged block. They may be older than the shard's. */
-record SalvageReader(ServerContext server, ShardState state, long appliedIndex, boolean isReplayingLog) {
+record SalvageReader(QueryContext server, ShardState state, long appliedIndex, boolean isReplayingLog) {
     void readPage(SalvageRows request, Consumer<ShardQueryReply.Builder> respond) {
         SalvagePage.Builder salvage = SalvagePage.newBuilder()
                 .setAppliedIndex(appliedIndex)
@@ -30,7 +31,7 @@ record SalvageReader(ServerContext server, ShardState state, long appliedIndex, 
                         request.hasExpectedEntry() && !state.getHistory().containsEntry(request.getExpectedEntry()));
         List<Extent> extents = listExtents(request);
         if (extents.isEmpty()) {
-            respond.accept(QueryHandler.createReply(ResultCode.RESULT_CODE_OK).setSalvage(salvage));
+            respond.accept(createReply(ResultCode.RESULT_CODE_OK).setSalvage(salvage));
             return;
         }
         salvage.setFirstPosition(

@@ -11,7 +11,7 @@ import io.shardfence.protocol.wire.Result;
 import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.Transaction;
 import io.shardfence.protocol.wire.WriteId;
-import io.shardfence.shard.node.ServerNode;
+import io.shardfence.shard.context.ServerContext;
 import io.shardfence.shard.state.ShardProbe;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -188,7 +188,7 @@ public final class LateWriteGuard {
     private static long getMaxBlockingTickCount(Operation write) {
         int doublings = Math.min(MAX_BLOCKING_DOUBLINGS, Math.max(0, write.getAttempt() - 1));
         long delayMs = Math.min(MAX_CONFIRMATION_DELAY_MS, write.getConfirmationDelayMs());
-        return Math.max(1 << doublings, delayMs / ServerNode.TICK_INTERVAL_MS);
+        return Math.max(1 << doublings, delayMs / ServerContext.TICK_INTERVAL_MS);
     }
 
     private void enqueueAttempt(Attempt attempt) {

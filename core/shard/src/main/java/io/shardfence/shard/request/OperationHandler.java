@@ -17,7 +17,6 @@ import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.ShardEntry;
 import io.shardfence.raft.Replica;
 import io.shardfence.shard.context.Proposals;
-import io.shardfence.shard.context.ServerContext;
 import io.shardfence.shard.copy.CopySenders;
 import io.shardfence.shard.state.Access;
 import io.shardfence.shard.state.Extent;
@@ -48,7 +47,7 @@ public final class OperationHandler {
     private static final int READ_OVERHEAD_BYTES = 1 << 10;
     private static final long MAX_UNAPPLIED_BYTES = 32 << 20;
 
-    private final ServerContext server;
+    private final RequestContext server;
     private final ShardState state;
     private final Replica replica;
     private final Proposals proposals;
@@ -75,7 +74,7 @@ public final class OperationHandler {
     private boolean closed;
 
     public OperationHandler(
-            ServerContext server, ShardState state, Replica replica, Proposals proposals, CopySenders senders) {
+            RequestContext server, ShardState state, Replica replica, Proposals proposals, CopySenders senders) {
         this.senders = senders;
         this.server = server;
         this.state = state;

@@ -16,7 +16,6 @@ import io.shardfence.protocol.wire.Topology;
 import io.shardfence.shard.backup.BackupWork;
 import io.shardfence.shard.context.JobSecrets;
 import io.shardfence.shard.context.ReportBatcher;
-import io.shardfence.shard.context.ServerContext;
 import io.shardfence.shard.context.ShardDirectory;
 import io.shardfence.shard.copy.CopyScheduler;
 import io.shardfence.shard.load.TableBuilds;
@@ -36,7 +35,7 @@ public final class ScriptedServer {
 
     public final FakeScheduler scheduler = new FakeScheduler(1);
     public final FakeStateStore store = FakeStateStore.createEmpty(scheduler);
-    public final ServerContext context;
+    public final ServerServices context;
     private final List<Envelope> messages = new ArrayList<>();
 
     public ScriptedServer() {
@@ -55,7 +54,7 @@ public final class ScriptedServer {
         pacer.start(rate -> {});
         transfers.start();
         ShardDirectory directory = new ShardDirectory(topology);
-        context = new ServerContext(
+        context = new ServerServices(
                 env,
                 ShardRules.DEFAULT,
                 store,

@@ -1,7 +1,6 @@
 package io.shardfence.storage.rocks.database;
 
 import io.shardfence.protocol.env.KeyRange;
-import io.shardfence.storage.rocks.RocksStateStore;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /** Judges the errors of flushes, compactions and asynchronous reads. A full disk is retried, and damage is reported. */
 public final class BackgroundErrors {
-    private static final Logger LOG = LoggerFactory.getLogger(RocksStateStore.class);
+    private static final Logger LOG = LoggerFactory.getLogger(BackgroundErrors.class);
     private static final Pattern TABLE_FILE_NAME = Pattern.compile("/\\d+\\.sst");
     public static final KeyRange ALL_KEYS = new KeyRange(new byte[0], new byte[] {(byte) 0xff});
     private static final long DISK_FULL_DURATION_NS = TimeUnit.SECONDS.toNanos(3);

@@ -2,7 +2,6 @@ package io.shardfence.storage.rocks.database;
 
 import io.shardfence.config.DurableFiles;
 import io.shardfence.protocol.env.KeyRange;
-import io.shardfence.storage.rocks.RocksStateStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,7 +44,7 @@ public record IngestionLink(Path directory, Path path) {
                 if (Files.notExists(table.path())
                         && table.byteCount() == byteCount
                         && rangeReader.apply(path).equals(Optional.of(table.range()))) {
-                    LoggerFactory.getLogger(RocksStateStore.class)
+                    LoggerFactory.getLogger(IngestionLink.class)
                             .warn("restoring {}, which a failed ingestion deleted", table.path());
                     Files.createLink(table.path(), path);
                 }

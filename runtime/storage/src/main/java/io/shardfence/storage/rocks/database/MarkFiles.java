@@ -3,7 +3,6 @@ package io.shardfence.storage.rocks.database;
 import io.shardfence.config.DurableFiles;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.VersionMarks;
-import io.shardfence.storage.rocks.RocksStateStore;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -40,7 +39,7 @@ public final class MarkFiles {
             try {
                 updateMarks(loadFile(file.toPath()), marks -> marks.limitMarks(0, highestNumber));
             } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
-                LoggerFactory.getLogger(RocksStateStore.class)
+                LoggerFactory.getLogger(MarkFiles.class)
                         .warn("deleting the damaged file {}, so the next backup reads all rows of its shard", file);
                 Files.delete(file.toPath());
             }
@@ -80,7 +79,7 @@ public final class MarkFiles {
         try {
             saveChanges();
         } catch (IOException e) {
-            LoggerFactory.getLogger(RocksStateStore.class)
+            LoggerFactory.getLogger(MarkFiles.class)
                     .warn("cannot save the marks in {}, so the next backup reads more table files", directory, e);
         }
     }

@@ -3,14 +3,9 @@ package io.shardfence.storage.rocks.database;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.StoreSnapshot;
 import io.shardfence.storage.StorageException;
-import io.shardfence.storage.rocks.RocksStateStore;
-import io.shardfence.storage.rocks.overlay.SortedOverlay;
-import io.shardfence.storage.rocks.view.RowCursor;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -30,7 +25,6 @@ import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.Options;
 import org.rocksdb.Range;
 import org.rocksdb.RateLimiter;
-import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SizeApproximationFlag;
@@ -63,11 +57,8 @@ public final class StateDatabase {
     private static final long TRUNCATION_STEP_BYTES = 4 << 20;
     private static final double MAX_TRASH_RATIO = 1000;
     private static final int CHECKPOINT_OPEN_FILE_COUNT = 64;
-    private static final int MAX_SKIPPED_KEY_COUNT = 2_048;
     /** The second is for the manifest and CURRENT. */
     private static final Pattern FAILED_READ = Pattern.compile("While pread|While reading file sequentially");
-
-    private static final ByteBuffer EMPTY_BUFFER = ByteBuffer.allocateDirect(0);
 
     public final Path directory;
     public final StoreSizes sizes;
@@ -198,26 +189,6 @@ public final class StateDatabase {
                 .toList();
     }
 
-    /** Returns all keys of {@code range} under {@code overlay}, or null if its rows exceed a limit or cannot be read. */
-    public @Nullable List<byte[]> listFewKeys(KeyRange range, SortedOverlay overlay, int maxRowCount, long maxBytes) {
-        ReadOptions options = new ReadOptions().setMaxSkippableInternalKeys(MAX_SKIPPED_KEY_COUNT);
-        try (RowCursor cursor = new RowCursor(rocks, options, range, overlay)) {
-            List<byte[]> keys = new ArrayList<>();
-            long byteCount = 0;
-            for (byte[] key = cursor.advance(); key != null; key = cursor.advance()) {
-                keys.add(key);
-                byteCount += key.length + cursor.copyValue(EMPTY_BUFFER);
-                if (keys.size() > maxRowCount || byteCount > maxBytes) {
-                    return null;
-                }
-            }
-            return keys;
-        } catch (RocksDBException e) {
-            // Too many tombstones, or damage that deleting the range removes.
-            return null;
-        }
-    }
-
     /** Returns the compressed size of {@code range} in the table files, including deleted and overwritten rows. */
     public long estimateTableBytes(KeyRange range) {
         return estimateBytes(range, SizeApproximationFlag.INCLUDE_FILES);
@@ -240,7 +211,7 @@ public final class StateDatabase {
         try (TableEntries entries = new TableEntries(path, instance.getOptions())) {
             return Optional.ofNullable(entries.readRange());
         } catch (RocksDBException e) {
-            LoggerFactory.getLogger(RocksStateStore.class)
+            LoggerFactory.getLogger(StateDatabase.class)
                     .warn("cannot read the received file {}: {}", path, e.getMessage());
             return Optional.empty();
         }

@@ -2,7 +2,6 @@ package io.shardfence.storage.rocks.monitor;
 
 import io.shardfence.protocol.env.DiskUsage;
 import io.shardfence.protocol.env.TokenBucket;
-import io.shardfence.storage.rocks.RocksStateStore;
 import io.shardfence.storage.rocks.database.BackgroundErrors;
 import io.shardfence.storage.rocks.database.StateDatabase;
 import io.shardfence.storage.rocks.database.StoreThreads;
@@ -21,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * flushes, compactions and unlinks, and slows writes while compaction is behind.
  */
 public final class BackgroundMonitor {
-    private static final Logger LOG = LoggerFactory.getLogger(RocksStateStore.class);
+    private static final Logger LOG = LoggerFactory.getLogger(BackgroundMonitor.class);
     private static final long SAMPLE_INTERVAL_MS = 250;
     private static final long STALLED_SAMPLE_INTERVAL_MS = 50;
     private static final long DEFAULT_BYTES_PER_SECOND = 64 << 20;

@@ -3,7 +3,6 @@ package io.shardfence.storage.rocks.snapshot;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.RowCheck;
 import io.shardfence.protocol.env.StoreFiles;
-import io.shardfence.storage.rocks.RocksStateStore;
 import io.shardfence.storage.rocks.database.StateDatabase;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /** Exports the files of one of the {@link Checkpoints}. After any error the caller exports rows, which also reports damage to the store. */
 final class CheckpointFiles implements StoreFiles {
-    private static final Logger LOG = LoggerFactory.getLogger(RocksStateStore.class);
+    private static final Logger LOG = LoggerFactory.getLogger(CheckpointFiles.class);
     /** Of the store's full table files. */
     private static final int MIN_BASE_DIVISOR = 16;
 

@@ -5,7 +5,6 @@ import io.shardfence.config.DurableFiles;
 import io.shardfence.protocol.env.DiskUsage;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.StoreSnapshot;
-import io.shardfence.storage.rocks.RocksStateStore;
 import io.shardfence.storage.rocks.database.StateDatabase;
 import io.shardfence.storage.rocks.database.StoreRecord;
 import io.shardfence.storage.rocks.database.StoreThreads;
@@ -42,7 +41,7 @@ public final class Checkpoints {
     /** In units of {@code Reclaimer.ROUND_INTERVAL_MS}. */
     public static final int INTERVAL_MULTIPLIER = 2;
 
-    private static final Logger LOG = LoggerFactory.getLogger(RocksStateStore.class);
+    private static final Logger LOG = LoggerFactory.getLogger(Checkpoints.class);
 
     /** Written last and deleted first. See docs/reference/formats.md. */
     private static final String DESCRIPTION_FILE = "DESCRIPTION";

@@ -8,7 +8,6 @@ import io.shardfence.protocol.env.StorePage;
 import io.shardfence.protocol.env.StoreSnapshot;
 import io.shardfence.protocol.env.TableExport;
 import io.shardfence.protocol.wire.TableFile;
-import io.shardfence.storage.rocks.RocksStateStore;
 import io.shardfence.storage.rocks.database.BackgroundErrors;
 import io.shardfence.storage.rocks.database.StateDatabase;
 import io.shardfence.storage.rocks.database.StoreThreads;
@@ -212,7 +211,7 @@ public final class RocksSnapshot implements StoreSnapshot {
             TableExport result = scanned.failed() ? scanned : writer.finish(scanned.rowByteCount(), scanned.nextKey());
             return new Export(result, result.table() == null ? null : FileChannel.open(writer.file.getPath()));
         } catch (IOException | UncheckedIOException e) {
-            LoggerFactory.getLogger(RocksStateStore.class).warn("cannot write an export to memory: {}", e.getMessage());
+            LoggerFactory.getLogger(RocksSnapshot.class).warn("cannot write an export to memory: {}", e.getMessage());
             return new Export(TableExport.FAILED, null);
         }
     }
@@ -254,7 +253,7 @@ public final class RocksSnapshot implements StoreSnapshot {
                 context.errors().runReportingCorruption(call, () -> {});
             }
         } catch (RowSource.UnreadableException e) {
-            LoggerFactory.getLogger(RocksStateStore.class).warn("{}", e.getMessage());
+            LoggerFactory.getLogger(RocksSnapshot.class).warn("{}", e.getMessage());
         } finally {
             releaseReference();
         }

@@ -5,7 +5,6 @@ import io.shardfence.protocol.RowDigest;
 import io.shardfence.protocol.TableChecksum;
 import io.shardfence.protocol.env.TableExport;
 import io.shardfence.protocol.wire.TableFile;
-import io.shardfence.storage.rocks.RocksStateStore;
 import io.shardfence.storage.table.MemoryFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -93,7 +92,7 @@ public final class TableWriter implements ExportedFile, AutoCloseable {
         blockEnds.set(Math.max(0, rowCount - 1));
         TableFile table = verifyRows(readRows);
         if (table == null) {
-            LoggerFactory.getLogger(RocksStateStore.class)
+            LoggerFactory.getLogger(TableWriter.class)
                     .warn(
                             "an export differs from the rows that were read, and is discarded; check this machine's memory");
             return TableExport.FAILED;

@@ -80,7 +80,7 @@ public final class DeletedRanges {
         for (RangeMap.Entry<Long> entry : ranges.listOverlapping(range)) {
             KeyRange part = entry.range().intersect(range);
             retiredRanges.put(part, database.rocks.getLatestSequenceNumber() + 1);
-            if (database.listFewKeys(part, new SortedOverlay(part), 0, 0) == null) {
+            if (SmallRanges.listFewKeys(database, part, new SortedOverlay(part), 0, 0) == null) {
                 addTombstone(batch, part);
             }
         }

@@ -2,7 +2,6 @@ package io.shardfence.storage.rocks.write;
 
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.StoreSnapshot;
-import io.shardfence.storage.rocks.RocksStateStore;
 import io.shardfence.storage.rocks.database.BackgroundErrors;
 import io.shardfence.storage.rocks.database.ManifestMarker;
 import io.shardfence.storage.rocks.database.RocksExtensions;
@@ -16,6 +15,7 @@ import io.shardfence.storage.rocks.overlay.Write;
 import io.shardfence.storage.rocks.overlay.WriteBatchCheck;
 import io.shardfence.storage.rocks.view.DeletedRanges;
 import io.shardfence.storage.rocks.view.PreservedRows;
+import io.shardfence.storage.rocks.view.SmallRanges;
 import io.shardfence.storage.rocks.view.SnapshotView;
 import io.shardfence.storage.rocks.view.SnapshotViews;
 import java.io.IOException;
@@ -257,7 +257,8 @@ public final class StoreWriter {
     }
 
     private void addRangeDeletion(WriteBatch batch, KeyRange range) throws RocksDBException {
-        List<byte[]> keys = database.listFewKeys(
+        List<byte[]> keys = SmallRanges.listFewKeys(
+                database,
                 range,
                 new SortedOverlay(range, deletedRanges.getPublishedRanges()),
                 MAX_POINT_DELETED_ROW_COUNT,
@@ -305,7 +306,7 @@ public final class StoreWriter {
                 return false;
             }
             // If the cause lies in the database and not in the file, its next write or flush fails too.
-            LoggerFactory.getLogger(RocksStateStore.class)
+            LoggerFactory.getLogger(StoreWriter.class)
                     .warn("cannot ingest the received file {}: {}", table, e.toString());
             if (e instanceof RocksDBException) {
                 discardFailedIngestion();
