@@ -12,12 +12,11 @@ import time
 from pathlib import Path
 
 from jobs.cluster import Build, find_library_directory
-from jobs.meter import Result
+from jobs.report import DiskRates, print_breakdown, print_results, print_slopes
 from jobs.scenario import Scenario
 
 OWN_LAUNCHER = Path(__file__).resolve().parents[2] / "shardfence"
 JOBS = ["backup", "move", "repair", "restore"]
-COLUMNS = ["s", "MiB/s", "cpu/GiB", "cli/GiB", "read/B", "write/B", "log/B", "p99_ms", "max_ms", "failed"]
 DISK_TEST_MIB = 1024
 
 
@@ -31,36 +30,25 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--merge-wait", type=float, default=8, help="seconds after the moves that count in their costs")
     parser.add_argument("--no-verify-new", dest="verify_new", action="store_false", help="0.6.2 has no `verify --new`")
     parser.add_argument("--directory", type=Path, default=Path("/var/tmp"), help="needs three times --rows-mib")
+    parser.add_argument("--loaded-cache", type=Path, help="keep the loaded cluster here, and restart copies of it")
+    parser.add_argument("--explain", nargs="*", default=[], metavar="JOB", help="print where these rows' time went")
     parser.add_argument("--base-port", type=int, default=28000, help="the first of 50")
     parser.add_argument("--output", type=Path, help="a file for all figures as JSON, with the busiest threads")
     return parser.parse_args()
 
 
-def measure_disk_mib_per_s(directory: Path) -> float:
-    path = directory / "disk-test"
+def measure_copy_mib_per_s(*operands: str) -> float:
     start_s = time.monotonic()
-    options = ["bs=1M", f"count={DISK_TEST_MIB}", "oflag=direct", "conv=fsync", "status=none"]
-    subprocess.run(["dd", "if=/dev/zero", f"of={path}", *options], check=True)
-    duration_s = time.monotonic() - start_s
+    subprocess.run(["dd", "bs=4M", f"count={DISK_TEST_MIB // 4}", "status=none", *operands], check=True)
+    return DISK_TEST_MIB / (time.monotonic() - start_s)
+
+
+def measure_disk(directory: Path) -> DiskRates:
+    path = directory / "disk-test"
+    write_mib_per_s = measure_copy_mib_per_s("if=/dev/zero", f"of={path}", "oflag=direct", "conv=fsync")
+    read_mib_per_s = measure_copy_mib_per_s(f"if={path}", "of=/dev/null", "iflag=direct")
     path.unlink()
-    return DISK_TEST_MIB / duration_s
-
-
-def print_results(results: list[Result]) -> None:
-    print("job    ", *(f"{column:>7}" for column in COLUMNS))
-    for result in results:
-        values = [result.figures.get(column) for column in COLUMNS]
-        print(f"{result.job:7}", *(f"{'':7}" if v is None else f"{v:7.{0 if v >= 100 else 2}f}" for v in values))
-
-
-def print_slopes(small: list[Result], large: list[Result]) -> None:
-    """The slope between two sizes leaves out fixed costs, such as the start of a command and compilation."""
-    for first, second in zip(small, large, strict=True):
-        if "MiB" in first.figures:
-            a, b = first.figures, second.figures
-            mib = b["MiB"] - a["MiB"]
-            cpu_s_per_gib = sum((b[name] * b["MiB"] - a[name] * a["MiB"]) / mib for name in ("cpu/GiB", "cli/GiB"))
-            print(f"slope {first.job}: {mib / (b['s'] - a['s']):.0f} MiB/s, {cpu_s_per_gib:.2f} CPU-s/GiB")
+    return DiskRates(read_mib_per_s, write_mib_per_s)
 
 
 def main() -> int:
@@ -74,10 +62,14 @@ def main() -> int:
     mismatch_count = 0
     for rows_mib in options.rows_mib:
         with tempfile.TemporaryDirectory(dir=options.directory) as name:
-            disk_mib_per_s = measure_disk_mib_per_s(Path(name))
+            disk = measure_disk(Path(name))
             scenario = Scenario(build, options, rows_mib, Path(name))
             runs.append(scenario.run_jobs())
-        print(f"{rows_mib} MiB, {scenario.mismatch_count} wrong rows; the disk writes {disk_mib_per_s:.0f} MiB/s")
+        for result in runs[-1]:
+            if result.job in options.explain:
+                print_breakdown(result, disk)
+        disk_text = f"the disk reads {disk.read_mib_per_s:.0f} and writes {disk.write_mib_per_s:.0f} MiB/s"
+        print(f"{rows_mib} MiB, {scenario.mismatch_count} wrong rows; {disk_text}")
         print_results(runs[-1])
         mismatch_count += scenario.mismatch_count
     if len(runs) > 1:

@@ -7,7 +7,9 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
+from itertools import pairwise
 from pathlib import Path
+from subprocess import PIPE
 from typing import Any
 
 from blackbox.clients.cluster_file import ClusterFile
@@ -16,6 +18,7 @@ from blackbox.record import Json
 
 SERVER_COUNT = 6
 WAIT_TIMEOUT_S = 600
+EXPORT_COUNT = 10
 
 
 def wait_until(condition: Callable[[], object]) -> None:
@@ -30,7 +33,7 @@ def wait_until(condition: Callable[[], object]) -> None:
 class Build:
     launcher: Path
     driver_jar: Path
-    """The jar of this checkout with JobsDriver. It follows the build's own libraries on the class path."""
+    """The jar of this checkout with JobsDriver. It precedes the build's own libraries on the class path."""
 
     def run_command(self, *arguments: object) -> Any:
         command = [self.launcher, *map(str, arguments), "--json"]
@@ -40,7 +43,7 @@ class Build:
         return json.loads(process.stdout)
 
     def create_driver_command(self, *arguments: object) -> list[str]:
-        class_path = f"{find_library_directory(self.launcher)}/*:{self.driver_jar}"
+        class_path = f"{self.driver_jar}:{find_library_directory(self.launcher)}/*"
         options = ["-Xmx1g", "-XX:+UseZGC", "-Dlog4j2.level=error", "-cp", class_path]
         return ["java", *options, "io.shardfence.bench.jobs.JobsDriver", *map(str, arguments)]
 
@@ -75,22 +78,39 @@ class Cluster:
         return reply
 
     def count_mismatches(self, row_count: int, changes: list[str]) -> int:
-        """Compares every row of an export with the expected one."""
-        path = self.file.path.with_name("export.jsonl")
-        self.run_command("export", "--output", path)
-        with path.open("rb") as export:
-            return int(self.build.run_driver("check", row_count, *changes, stdin=export))
+        """Compares every row with the expected one. Several exports of disjoint ranges feed one check."""
+        bounds = [f"{100 * index // EXPORT_COUNT}%" for index in range(EXPORT_COUNT + 1)]
+        command = [str(self.build.launcher), "export", "--cluster", str(self.file.path), "--output", "-", "--range"]
+        with ExitStack() as stack:
+            exports = [
+                stack.enter_context(subprocess.Popen([*command, f"{start}..{end}"], stdout=PIPE, stderr=PIPE))
+                for start, end in pairwise(bounds)
+            ]
+            descriptors = [export.stdout.fileno() for export in exports if export.stdout]
+            paths = ",".join(f"/dev/fd/{descriptor}" for descriptor in descriptors)
+            mismatch_count = self.build.run_driver("check", row_count, paths, *changes, pass_fds=descriptors)
+            for export in exports:
+                error_output = export.communicate()[1]
+                if export.returncode != 0:
+                    raise RuntimeError(f"{export.args!r} exited {export.returncode}: {error_output!r}")
+        return int(mismatch_count)
+
+    def save_copy(self, target: Path) -> None:
+        """Shuts the nodes down, and copies their directory."""
+        self.build.run_command("local", "down", "--dir", self.file.path.parent)
+        shutil.copytree(self.file.path.parent, target)
 
 
 @contextmanager
 def start_cluster(build: Build, directory: Path, tls: bool, *options: object) -> Iterator[Cluster]:
-    """Deletes `directory` at the end of the block."""
+    """Restarts the cluster in `directory` if there is one, and deletes `directory` at the end of the block."""
     start_arguments = ["local", "up", "--dir", directory, "--coordinators", 1, "--servers", SERVER_COUNT, *options]
     with ExitStack() as cleanup:
         cleanup.callback(shutil.rmtree, directory, ignore_errors=True)
         cleanup.callback(build.run_command, "local", "down", "--dir", directory)
+        is_new = not directory.exists()
         build.run_command(*start_arguments)
-        if tls:
+        if tls and is_new:
             # `local up` creates no credentials, and `init` starts no nodes.
             build.run_command("local", "down", "--dir", directory)
             build.run_command("init", "--dir", directory / "init", "--hosts", "127.0.0.1", "--replicas", 1)

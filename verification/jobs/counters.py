@@ -27,6 +27,10 @@ class Counters:
     cpu_s_by_thread: dict[tuple[Path, str], float]
 
 
+def get_thread_group(thread_name: str) -> str:
+    return re.sub(r"[-#\d]+$", "", thread_name)
+
+
 def read_cpu_seconds(directory: Path) -> float:
     fields = (directory / "stat").read_text().rpartition(")")[2].split()
     return (int(fields[11]) + int(fields[12])) / CLOCK_TICKS_PER_S
@@ -46,7 +50,7 @@ def read_counters(pids: Iterable[int]) -> Counters:
         process_io += read_io(directory)
         for thread in directory.glob("task/*"):
             with suppress(FileNotFoundError, ProcessLookupError):
-                name = re.sub(r"[-#\d]+$", "", (thread / "comm").read_text().strip())
+                name = get_thread_group((thread / "comm").read_text().strip())
                 cpu_s_by_thread[thread, name] = read_cpu_seconds(thread)
                 if name.startswith(LOG_THREAD_PREFIX):
                     log_io += read_io(thread)

@@ -6,7 +6,10 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
+from itertools import groupby
 
+from blackbox.record import Json
+from jobs.activity import Activity, sample_activity
 from jobs.cluster import Cluster
 from jobs.counters import Counters, find_busiest_threads, read_counters
 
@@ -19,6 +22,8 @@ BASELINE_S = 4
 QUIET_INTERVAL_S = 2
 QUIET_BYTES = 4 * MIB
 MAX_COMPACTION_WAIT_S = 60
+LATENCY_INTERVAL_S = 0.25
+BUSIEST_THREAD_COUNT = 10
 
 
 @dataclass
@@ -28,6 +33,25 @@ class Result:
     duration_s: float
     figures: dict[str, float] = field(default_factory=dict)
     cpu_s_by_thread: dict[str, float] = field(default_factory=dict)
+    activity: Activity = field(default_factory=Activity)
+    p99_ms_by_interval: list[float] = field(default_factory=list)
+    progress_s: dict[str, float] = field(default_factory=dict)
+    """The seconds after which a share of the work was done."""
+
+    def add_latencies(self, samples: list[Json]) -> None:
+        selected = [s for s in samples if 0 <= s["dueUnixMs"] / 1000 - self.start_unix_s <= self.duration_s]
+        if not selected:
+            return
+        self.figures["p99_ms"] = compute_p99_ms(selected)
+        self.figures["max_ms"] = max(sample["latencyUs"] for sample in selected) / 1000
+        self.figures["failed"] = sum(sample["failed"] for sample in selected)
+        intervals = groupby(selected, lambda s: (s["dueUnixMs"] / 1000 - self.start_unix_s) // LATENCY_INTERVAL_S)
+        self.p99_ms_by_interval = [compute_p99_ms(list(interval)) for _, interval in intervals]
+
+
+def compute_p99_ms(samples: list[Json]) -> float:
+    latencies_us: list[int] = sorted(sample["latencyUs"] for sample in samples)
+    return latencies_us[len(latencies_us) * 99 // 100] / 1000
 
 
 class Meter:
@@ -50,11 +74,7 @@ class Meter:
             samples = json.loads(self.probe.communicate()[0].splitlines()[-1])
         self.probe = None
         for result in self.results:
-            selected = [s for s in samples if 0 <= s["dueUnixMs"] / 1000 - result.start_unix_s <= result.duration_s]
-            if latencies_ms := sorted(sample["latencyUs"] / 1000 for sample in selected):
-                result.figures["p99_ms"] = latencies_ms[len(latencies_ms) * 99 // 100]
-                result.figures["max_ms"] = latencies_ms[-1]
-                result.figures["failed"] = sum(sample["failed"] for sample in selected)
+            result.add_latencies(samples)
 
     def set_probe_enabled(self, enabled: bool) -> None:
         if self.probe and self.probe.stdin:
@@ -82,8 +102,9 @@ class Meter:
         """`run_job` returns the logical bytes that it processed. The costs include the compactions after it."""
         before = self.read_counters()
         start_unix_s = time.time()
-        logical_bytes = run_job()
-        duration_s = time.time() - start_unix_s
+        with sample_activity(list(self.cluster.pids.values()), self.cluster.file.path) as activity:
+            logical_bytes = run_job()
+            duration_s = time.time() - start_unix_s
         if min_compaction_wait_s:
             self.wait_for_compactions(min_compaction_wait_s)
         after = self.read_counters()
@@ -98,4 +119,5 @@ class Meter:
             "write/B": (after.written_bytes - before.written_bytes) / logical_bytes,
             "log/B": (after.log_written_bytes - before.log_written_bytes) / logical_bytes,
         }
-        self.results.append(Result(job, start_unix_s, duration_s, figures, find_busiest_threads(before, after, 6)))
+        cpu_s_by_thread = find_busiest_threads(before, after, BUSIEST_THREAD_COUNT)
+        self.results.append(Result(job, start_unix_s, duration_s, figures, cpu_s_by_thread, activity))

@@ -1,11 +1,14 @@
 """The sequence of jobs."""
 
+import json
+import math
 import os
 import shutil
 import signal
 import time
 from argparse import Namespace
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
 
@@ -19,17 +22,23 @@ REPAIR_TIMEOUT_S = 2
 LOST_SERVER = "server-6"
 
 
+def read_progress(cluster: Cluster, start_unix_s: float) -> dict[str, float]:
+    """Returns when shares of the moves had committed. All chunks have about the same size."""
+    changes = cluster.get_json("/v1/history?limit=10000")["changes"]
+    times_s = sorted(time_s for change in changes if (time_s := change["time_us"] / 1e6 - start_unix_s) >= 0)
+    shares = {"first": 0, "50%": 0.5, "90%": 0.9, "last": 1}
+    return {name: times_s[max(0, math.ceil(share * len(times_s)) - 1)] for name, share in shares.items() if times_s}
+
+
 class Scenario:
     def __init__(self, build: Build, options: Namespace, rows_mib: int, directory: Path) -> None:
         self.build = build
         self.options = options
         self.directory = directory
-        self.rows_path = directory / "rows.jsonl"
-        size = build.run_driver("generate", self.rows_path, rows_mib * MIB)
-        os.sync()
-        self.row_count: int = size["rowCount"]
-        self.logical_bytes: int = size["logicalBytes"]
-        self.changes: list[str] = []
+        self.rows_mib = rows_mib
+        self.row_count = 0
+        self.logical_bytes = 0
+        self.changes = ["AGE"]
         self.mismatch_count = 0
         chunk_count = max(4, round(rows_mib / CHUNK_MIB / SHARD_COUNT)) * SHARD_COUNT
         self.cluster_options = ["--shards", SHARD_COUNT, "--chunks", chunk_count, "--base-port", options.base_port]
@@ -40,14 +49,10 @@ class Scenario:
 
     def run_jobs(self) -> list[Result]:
         jobs = self.options.jobs
-        source_options = [*self.cluster_options, "--initial-weights", "1,0,1,0,1,0", "--stopped"]
-        with start_cluster(self.build, self.directory / "source", self.options.tls, *source_options) as cluster:
+        with self.start_source() as meter:
+            cluster = meter.cluster
             budget = self.options.latency_budget
             cluster.run_command("balancer", "set", "--repair-timeout", f"{REPAIR_TIMEOUT_S}s", "--latency-budget", budget)
-            meter = Meter(cluster)
-            self.measure_command(meter, "import", "import", self.rows_path, "--overwrite", min_compaction_wait_s=4)
-            self.rows_path.unlink()
-            self.apply_change(meter, "AGE")
             with meter.run_probe():
                 meter.measure_baseline()
                 if "backup" in jobs or "restore" in jobs:
@@ -57,10 +62,49 @@ class Scenario:
                 if "move" in jobs or "repair" in jobs:
                     meter.measure_job("move", partial(self.run_moves, cluster), self.options.merge_wait)
                     cluster.run_command("stop")
+                    meter.results[-1].progress_s = read_progress(cluster, meter.results[-1].start_unix_s)
                 if "repair" in jobs:
                     self.measure_repair(meter)
             self.mismatch_count += cluster.count_mismatches(self.row_count, self.changes)
         return meter.results + (self.measure_restore() if "restore" in jobs else [])
+
+    @contextmanager
+    def start_source(self) -> Iterator[Meter]:
+        """Starts a cluster that has the aged rows on three of its servers."""
+        directory = self.directory / "source"
+        options = [*self.cluster_options, "--initial-weights", "1,0,1,0,1,0", "--stopped"]
+        start = partial(start_cluster, self.build, directory, self.options.tls, *options)
+        if not self.options.loaded_cache:
+            with start() as cluster:
+                yield self.load_rows(cluster)
+            return
+        cache = self.options.loaded_cache / f"{self.rows_mib}-{self.options.base_port}{'-tls' * self.options.tls}"
+        size_path = cache / "size.json"
+        if not size_path.exists():
+            shutil.rmtree(cache, ignore_errors=True)
+            with start() as cluster:
+                self.load_rows(cluster)
+                cluster.save_copy(cache / "cluster")
+            size_path.write_text(json.dumps([self.row_count, self.logical_bytes]))
+        self.row_count, self.logical_bytes = json.loads(size_path.read_text())
+        shutil.copytree(cache / "cluster", directory)
+        os.sync()
+        with start() as cluster:
+            meter = Meter(cluster)
+            meter.wait_for_compactions(0)
+            yield meter
+
+    def load_rows(self, cluster: Cluster) -> Meter:
+        rows_path = self.directory / "rows.jsonl"
+        size = self.build.run_driver("generate", rows_path, self.rows_mib * MIB)
+        os.sync()
+        self.row_count, self.logical_bytes = size["rowCount"], size["logicalBytes"]
+        cluster.run_command("balancer", "set", "--latency-budget", self.options.latency_budget)
+        meter = Meter(cluster)
+        self.measure_command(meter, "import", "import", rows_path, "--overwrite", min_compaction_wait_s=4)
+        rows_path.unlink()
+        self.apply_change(meter, "AGE")
+        return meter
 
     def measure_command(self, meter: Meter, job: str, *arguments: object, min_compaction_wait_s: float = 0) -> None:
         def run_job() -> float:
@@ -71,13 +115,13 @@ class Scenario:
 
     def apply_change(self, meter: Meter, change: str) -> None:
         self.build.run_driver("change", meter.cluster.file.path, self.row_count, change)
-        self.changes.append(change)
         meter.wait_for_compactions(0)
 
     def measure_nights(self, meter: Meter) -> None:
         self.measure_command(meter, "verify", "verify", *self.repository_options)
         for change, job in ("SMALL", "0.1%"), ("NIGHT", "2%"):
             self.apply_change(meter, change)
+            self.changes.append(change)
             self.measure_command(meter, job, "backup", *self.repository_options)
         if self.options.verify_new:
             self.measure_command(meter, "new", "verify", "--new", *self.repository_options)

@@ -4,10 +4,14 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.shardfence.api.data.ShardfenceClient;
+import java.io.FileInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -30,9 +34,9 @@ public final class JobsDriver {
             case "generate" -> RowFiles.writeRows(Path.of(arguments[1]), Long.parseLong(arguments[2]));
             case "check" ->
                 RowFiles.countMismatches(
-                        System.in,
+                        openFiles(arguments[2].split(",")),
                         Integer.parseInt(arguments[1]),
-                        Arrays.stream(arguments).skip(2).map(RowChange::valueOf).toList());
+                        Arrays.stream(arguments).skip(3).map(RowChange::valueOf).toList());
             case "probe" -> {
                 try (ShardfenceClient client = ShardfenceClient.connect(Path.of(arguments[1]))) {
                     yield new LatencyProbe().runProbe(client, Integer.parseInt(arguments[2]), System.in);
@@ -45,6 +49,14 @@ public final class JobsDriver {
             }
             default -> throw new IllegalArgumentException("unknown command " + arguments[0]);
         };
+    }
+
+    private static List<InputStream> openFiles(String[] paths) throws IOException {
+        List<InputStream> inputs = new ArrayList<>();
+        for (String path : paths) {
+            inputs.add(new FileInputStream(path));
+        }
+        return inputs;
     }
 
     /** Returns the number of changed rows. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -44,8 +45,17 @@ class RowFilesTest {
         assertThat(countMismatches(RowChange.NIGHT)).isEqualTo((rowCount + 49) / 50);
     }
 
-    private long countMismatches(RowChange... changes) throws IOException {
-        byte[] export = String.join("\n", lines).getBytes(UTF_8);
-        return RowFiles.countMismatches(new ByteArrayInputStream(export), rowCount, List.of(changes));
+    @Test
+    void countsARowThatTwoExportsHave() {
+        List<InputStream> exports = List.of(openExport(lines.subList(0, 11)), openExport(lines.subList(10, rowCount)));
+        assertThat(RowFiles.countMismatches(exports, rowCount, List.of())).isEqualTo(1);
+    }
+
+    private long countMismatches(RowChange... changes) {
+        return RowFiles.countMismatches(List.of(openExport(lines)), rowCount, List.of(changes));
+    }
+
+    private static InputStream openExport(List<String> exportLines) {
+        return new ByteArrayInputStream(String.join("\n", exportLines).getBytes(UTF_8));
     }
 }
