@@ -3,6 +3,7 @@ package io.shardfence.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.checker.OperationType;
+import io.shardfence.coordinator.state.ScheduledRecords;
 import io.shardfence.fakes.Commands;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.Protos;
@@ -20,6 +21,7 @@ import io.shardfence.protocol.wire.JobState;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.PageQuery;
 import io.shardfence.protocol.wire.PruneSpec;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.StatusReply;
@@ -34,6 +36,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -333,6 +336,78 @@ class RepositoryJobTest {
 
         assertThat(simulation.readStatus().getBackupSchedule().getBackupFailure())
                 .contains("do some see a copy");
+    }
+
+    @Test
+    void recordsOfOldScheduledJobsAreDeleted() {
+        submitBackup("manual");
+        awaitEnd("manual");
+        sendRequest(repository.createScheduleRequest("on", 1_000));
+        String firstJob = awaitIdleScheduleAfter("").getBackupJob();
+
+        while (simulation.readStatus().getBackupSchedule().getBackup().compareTo("backup-00400") < 0) {
+            simulation.getScheduler().runFor(10_000);
+            assertThat(simulation.readStatus().getBackupSchedule().getProblemsList())
+                    .isEmpty();
+        }
+        sendRequest(repository.createScheduleRequest("off", 0));
+        crashCoordinatorLeader();
+        simulation.getScheduler().runFor(15_000);
+
+        List<String> jobIds = listIds(
+                page -> AdminRequest.newBuilder().setJobs(page),
+                reply -> reply.getJobs().getJobsList().stream().map(Job::getId).toList(),
+                reply -> reply.getJobs().getNext());
+        List<String> commandIds = listIds(
+                page -> AdminRequest.newBuilder().setAudit(page),
+                reply -> reply.getAudit().getCommandsList().stream()
+                        .map(record -> record.getCommand().getId())
+                        .toList(),
+                reply -> reply.getAudit().getNext());
+        assertThat(jobIds).startsWith("manual").doesNotContain(firstJob).doesNotHaveDuplicates();
+        assertThat(commandIds).contains("manual", "on", "off").doesNotHaveDuplicates();
+        assertThat(jobIds.size() + commandIds.size())
+                .isBetween(ScheduledRecords.MAX_RECORD_COUNT, ScheduledRecords.MAX_RECORD_COUNT + 32);
+        assertThat(abortJob(firstJob)).isEqualTo(OutcomeStatus.OUTCOME_STATUS_REJECTED);
+    }
+
+    @Test
+    void backupIsIncrementalAfterManyAbortedOnes() {
+        submitBackup("base");
+        awaitEnd("base");
+        simulation.runOperations(OperationType.DELETE, simulation.getAllKeys().subList(0, 16));
+        dropsCall = call -> call.getQuery().getBackup().hasUpload();
+        for (int index = 0; index < 20; index++) {
+            submitBackup("aborted-" + index);
+            waitForJob("aborted-" + index, job -> job.getStage().equals("uploading"));
+            abortJob("aborted-" + index);
+        }
+        dropsCall = call -> false;
+
+        submitBackup(JOB);
+
+        assertThat(awaitEnd(JOB).getResult().getBackup().getIncremental()).isTrue();
+        simulation.checkHistory();
+    }
+
+    private List<String> listIds(
+            Function<PageQuery, AdminRequest.Builder> requestFactory,
+            Function<AdminReply, List<String>> idReader,
+            Function<AdminReply, String> cursorReader) {
+        List<String> ids = new ArrayList<>();
+        String cursor = "";
+        do {
+            AdminRequest request = requestFactory
+                    .apply(PageQuery.newBuilder()
+                            .setCursor(cursor)
+                            .setLimit(100)
+                            .build())
+                    .build();
+            AdminReply reply = simulation.awaitResult(done -> client.sendAdminRequest(request, 30_000, done));
+            ids.addAll(idReader.apply(reply));
+            cursor = cursorReader.apply(reply);
+        } while (!cursor.isEmpty());
+        return ids;
     }
 
     private List<Integer> listServers() {

@@ -8,6 +8,7 @@ import io.shardfence.coordinator.placement.NodePlanTask;
 import io.shardfence.coordinator.state.ChunkMap;
 import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.coordinator.state.CommandActions;
+import io.shardfence.coordinator.state.OrderedRecords;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.wire.AdminReply;
@@ -25,7 +26,6 @@ import io.shardfence.protocol.wire.PageQuery;
 import io.shardfence.protocol.wire.RulesReply;
 import io.shardfence.protocol.wire.TimelineReply;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -123,20 +123,21 @@ public record QueryHandler(LeaderContext context, StatusQueries status, JobQueri
     }
 
     private AdminReply.Builder listJobs(String cursor, int limit) {
-        List<Job> part = context.state().jobs.listJobs(getFirstIndex(cursor), limit);
+        OrderedRecords.Page<Job> page = context.state().jobs.listJobs(getFirstIndex(cursor), limit);
+        List<Job> part = page.records();
         if (part.stream().anyMatch(this::mayBeOutdated)) {
             return createRollbackError();
         }
         JobsReply.Builder reply = JobsReply.newBuilder()
                 .addAllJobs(part.stream().map(jobs::describeJob).toList());
-        findNextCursor(cursor, part.size(), context.state().jobs.getCount()).ifPresent(reply::setNext);
+        page.nextIndex().ifPresent(index -> reply.setNext(Long.toString(index)));
         return AdminReply.newBuilder().setJobs(reply);
     }
 
     private AdminReply.Builder listCommands(String cursor, int limit) {
-        List<AuditRecord> part = context.state().commands.listRecords(getFirstIndex(cursor), limit);
-        AuditReply.Builder reply = AuditReply.newBuilder().addAllCommands(part);
-        findNextCursor(cursor, part.size(), context.state().commands.getCount()).ifPresent(reply::setNext);
+        OrderedRecords.Page<AuditRecord> page = context.state().commands.listRecords(getFirstIndex(cursor), limit);
+        AuditReply.Builder reply = AuditReply.newBuilder().addAllCommands(page.records());
+        page.nextIndex().ifPresent(index -> reply.setNext(Long.toString(index)));
         return AdminReply.newBuilder().setAudit(reply);
     }
 
@@ -169,11 +170,6 @@ public record QueryHandler(LeaderContext context, StatusQueries status, JobQueri
 
     private static long getFirstIndex(String cursor) {
         return cursor.isEmpty() ? 0 : Long.parseLong(cursor);
-    }
-
-    private static Optional<String> findNextCursor(String cursor, int recordCount, long totalCount) {
-        long nextIndex = getFirstIndex(cursor) + recordCount;
-        return nextIndex < totalCount ? Optional.of(Long.toString(nextIndex)) : Optional.empty();
     }
 
     private static int getPageSize(int limit) {

@@ -4,6 +4,7 @@ import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.context.Proposer;
 import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.coordinator.state.CommandActions;
+import io.shardfence.coordinator.state.ScheduledRecords;
 import io.shardfence.protocol.wire.BackupScheduleState;
 import io.shardfence.protocol.wire.BackupSpec;
 import io.shardfence.protocol.wire.BeginRepositoryJobCommand;
@@ -113,13 +114,16 @@ public final class BackupScheduler {
         job.setRepository(record.getSchedule().getRepository())
                 .setSubmission(record.getSchedule().getSubmission().toBuilder().setScheduled(true));
         Command command = Command.newBuilder()
-                .setId("scheduled-" + job.getSpecCase().name().toLowerCase(Locale.ROOT) + "-"
-                        + Long.toHexString(context.env().random().nextLong()))
+                .setId(ScheduledRecords.createJobId(
+                        job.getSpecCase().name().toLowerCase(Locale.ROOT),
+                        context.env().random().nextLong()))
                 .setCaller("the backup schedule")
                 .setBeginRepositoryJob(job)
                 .build();
         unappliedCount++;
-        proposer.submitAction(CommandActions.createAction(command).toBuilder(), result -> unappliedCount--);
+        proposer.submitAction(
+                CommandActions.createAction(command).toBuilder().setScheduledJob(command.getId()),
+                result -> unappliedCount--);
     }
 
     private static boolean isActive(Job job) {

@@ -10,6 +10,7 @@ import io.shardfence.protocol.env.DeferredTask;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CommandReply;
+import io.shardfence.protocol.wire.CoordinatorAction;
 import io.shardfence.protocol.wire.Hold;
 import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.JobMessage;
@@ -142,8 +143,9 @@ public final class RepositoryJobs {
                                 + Long.toHexString(context.env().random().nextLong()))
                         .setCaller("job " + hold.getJob());
                 start.getStartBuilder().setStopId(hold.getStopId());
+                CoordinatorAction action = CommandActions.createAction(start.build());
                 proposer.submitAction(
-                        CommandActions.createAction(start.build()).toBuilder(),
+                        owner == null ? action.toBuilder() : owner.job().markIfScheduled(action),
                         result -> releasedStopIds.remove(hold.getStopId()));
             }
         }

@@ -118,7 +118,7 @@ public final class RunningJob {
     /** As {@link #logStep}, for any action. Unlike a step, it also applies if an abort precedes it. */
     public void logAction(CoordinatorAction action, Consumer<ActionResult> callback) {
         unappliedCount++;
-        proposer.submitAction(action.toBuilder(), result -> {
+        proposer.submitAction(markIfScheduled(action), result -> {
             unappliedCount--;
             callback.accept(result);
             requestAdvance();
@@ -175,6 +175,13 @@ public final class RunningJob {
     /** Sets {@code Job.waiting_for}, until a step replaces the state. The empty string clears it. */
     public void setWaitReason(String reason) {
         waitReason = truncateText(reason);
+    }
+
+    /** Lets the record of the command in {@code action} expire, if the schedule began this job. */
+    CoordinatorAction.Builder markIfScheduled(CoordinatorAction action) {
+        return getRecord().getCommand().getSubmission().getScheduled()
+                ? action.toBuilder().setScheduledJob(getId())
+                : action.toBuilder();
     }
 
     /** Returns whether the job still uses the marker of its schedule. */

@@ -20,6 +20,7 @@ public final class BackupActions {
 
     private final StateContext context;
     private final List<KnownRepository> repositories;
+    private final BackupBases bases;
     private RowVersioning rowVersioning;
     private FinishedBackup lastBackup;
 
@@ -27,6 +28,7 @@ public final class BackupActions {
         this.context = context;
         rowVersioning = checkpoint.getRowVersioning();
         lastBackup = checkpoint.getLastBackup();
+        bases = new BackupBases(checkpoint);
         repositories = new ArrayList<>(checkpoint.getRepositoriesList());
     }
 
@@ -57,6 +59,7 @@ public final class BackupActions {
 
     void saveCheckpoint(CoordinatorCheckpoint.Builder checkpoint) {
         checkpoint.setRowVersioning(rowVersioning).setLastBackup(lastBackup).addAllRepositories(repositories);
+        bases.saveCheckpoint(checkpoint);
     }
 
     Outcome recordBackup(RecordBackupCommand command, ByteString newMarker) {
@@ -64,10 +67,12 @@ public final class BackupActions {
             recordRepository(command.getRepository());
             rowVersioning = RowVersioning.newBuilder()
                     .setVersion(rowVersioning.getVersion() + 1)
+                    .setMinBaseVersion(bases.beginBackup(command, rowVersioning.getVersion() + 1, context.timeUs))
                     .setMarker(rowVersioning.getVersion() == 0 ? newMarker : rowVersioning.getMarker())
                     .build();
             context.listener.onSettingsChanged();
         } else if (command.getEvent() == BackupEvent.BACKUP_EVENT_FINISH) {
+            bases.finishBackup(command.getBackup(), context.timeUs);
             long cutTimeUs = command.getTimeUs() == 0 ? context.timeUs : Math.min(context.timeUs, command.getTimeUs());
             if (cutTimeUs >= lastBackup.getTimeUs()) {
                 lastBackup = FinishedBackup.newBuilder()

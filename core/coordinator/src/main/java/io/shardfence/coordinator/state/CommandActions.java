@@ -12,13 +12,12 @@ import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.StartCommand;
 import java.util.EnumSet;
-import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** Runs each operator command at most once, and records its arguments and outcome for good. */
+/** Runs each operator command at most once, and records its arguments and outcome. Only {@link ScheduledRecords} deletes a record. */
 public final class CommandActions {
     private static final Outcome DRAINING = Outcomes.createRetryable("waiting for shards to apply committed moves");
     private static final Set<Command.KindCase> KINDS_AFTER_ROLLBACK = EnumSet.of(
@@ -34,7 +33,7 @@ public final class CommandActions {
 
     private final ClusterState state;
     private final StateContext context;
-    private final OrderedRecords<AuditRecord> records;
+    final OrderedRecords<AuditRecord> records;
 
     CommandActions(ClusterState state, StateContext context, CoordinatorCheckpoint checkpoint) {
         this.state = state;
@@ -92,8 +91,8 @@ public final class CommandActions {
         return record != null && hasSameArguments(command, record.getCommand());
     }
 
-    public List<AuditRecord> listRecords(long firstIndex, int limit) {
-        return records.listRecords(firstIndex, limit);
+    public OrderedRecords.Page<AuditRecord> listRecords(long firstIndex, int limit) {
+        return records.readPage(firstIndex, limit);
     }
 
     /** Returns the present reply for a recorded command. */
@@ -144,6 +143,9 @@ public final class CommandActions {
                     .build();
         }
         records.append(command.getId(), record);
+        if (!action.getScheduledJob().isEmpty()) {
+            state.schedule.records.addLastCommand(action.getScheduledJob());
+        }
         return new ActionResult(true, createReply(record, false));
     }
 

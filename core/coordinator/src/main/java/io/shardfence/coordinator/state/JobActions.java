@@ -97,7 +97,10 @@ final class JobActions {
         if (job == null) {
             context.tracer.hitProbe(CoordinatorProbe.ABORT_BARS_JOB);
             state.jobs.barJobId(id);
-            return Outcomes.createNotFound("job " + id + " does not exist, and can no longer begin");
+            return state.schedule.records.mayBeDeleted(id)
+                    ? Outcomes.createRejected("job " + id
+                            + " is not active, and may have committed: the records of old scheduled jobs are deleted")
+                    : Outcomes.createNotFound("job " + id + " does not exist, and can no longer begin");
         }
         if (job.getState() == JobState.JOB_STATE_COMMITTED) {
             context.tracer.hitProbe(CoordinatorProbe.ABORT_TOO_LATE);

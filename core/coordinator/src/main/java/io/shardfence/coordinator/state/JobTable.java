@@ -10,10 +10,10 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Every job that ever began, and the ids that an abort barred. */
+/** Every job that ever began, except those that {@link ScheduledRecords} has deleted, and the ids that an abort barred. */
 public final class JobTable {
     private final StateContext context;
-    private final OrderedRecords<Job> records;
+    final OrderedRecords<Job> records;
     private final Map<String, ActiveJob> activeJobs = new LinkedHashMap<>();
     private final Map<String, ActiveJob> chunkJobs = new LinkedHashMap<>();
 
@@ -64,13 +64,15 @@ public final class JobTable {
         return active != null ? active.job : records.find(id);
     }
 
-    public List<Job> listJobs(long firstIndex, int limit) {
-        return records.listRecords(firstIndex, limit).stream()
+    public OrderedRecords.Page<Job> listJobs(long firstIndex, int limit) {
+        OrderedRecords.Page<Job> page = records.readPage(firstIndex, limit);
+        List<Job> jobs = page.records().stream()
                 .map(job -> {
                     ActiveJob active = activeJobs.get(job.getId());
                     return active != null ? active.job : job;
                 })
                 .toList();
+        return new OrderedRecords.Page<>(jobs, page.nextIndex());
     }
 
     /** Returns a reshard that reserves a chunk from {@code start} (inclusive) to {@code end} (exclusive). */

@@ -8,10 +8,11 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Stored records that can be found by id, and listed in the order of their creation. */
-final class OrderedRecords<T extends MessageLite> {
+public final class OrderedRecords<T extends MessageLite> {
     private static final int MAX_LISTED_BYTES = 256 << 10;
 
     private final KeyValueStore store;
@@ -19,6 +20,9 @@ final class OrderedRecords<T extends MessageLite> {
     private final StoreKeys order;
     private final Parser<T> parser;
     private long count;
+
+    /** {@code nextIndex} is absent at the end of the list. */
+    public record Page<T>(List<T> records, OptionalLong nextIndex) {}
 
     OrderedRecords(KeyValueStore store, StoreKeys records, StoreKeys order, Parser<T> parser, long count) {
         this.store = store;
@@ -47,11 +51,23 @@ final class OrderedRecords<T extends MessageLite> {
         store.put(records.createKey(id), record.toByteArray());
     }
 
-    /** The list ends early with the record that takes it past {@link #MAX_LISTED_BYTES}. */
-    List<T> listRecords(long firstIndex, int limit) {
+    String getId(long index) {
+        return new String(Objects.requireNonNull(store.get(order.createKey(index))), StandardCharsets.UTF_8);
+    }
+
+    /** The other records keep their indexes. */
+    void deleteRecord(long index) {
+        store.delete(records.createKey(getId(index)));
+        store.delete(order.createKey(index));
+    }
+
+    /** The page ends early with the record that takes it past {@link #MAX_LISTED_BYTES}. */
+    Page<T> readPage(long firstIndex, int limit) {
         List<String> ids = new ArrayList<>();
+        List<Long> indexes = new ArrayList<>();
         store.scan(order.createKey(firstIndex), order.createEndKey(), (key, value) -> {
             ids.add(new String(value, StandardCharsets.UTF_8));
+            indexes.add(StoreKeys.readNumber(key, 0));
             return ids.size() < limit;
         });
         List<T> listed = new ArrayList<>();
@@ -60,6 +76,7 @@ final class OrderedRecords<T extends MessageLite> {
             listed.add(record);
             byteCount += record.getSerializedSize();
         }
-        return listed;
+        long nextIndex = listed.isEmpty() ? count : indexes.get(listed.size() - 1) + 1;
+        return new Page<>(listed, nextIndex < count ? OptionalLong.of(nextIndex) : OptionalLong.empty());
     }
 }

@@ -60,6 +60,9 @@ final class RepositoryJobActions {
                 .setJob(job)
                 .setRepositoryJob(RepositoryJobRecord.newBuilder().setCommand(begin))
                 .build()));
+        if (begin.getSubmission().getScheduled()) {
+            state.schedule.records.addLastJob(command.getId());
+        }
         return Outcomes.createOk().build();
     }
 

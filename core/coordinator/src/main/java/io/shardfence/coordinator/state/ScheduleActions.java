@@ -9,10 +9,13 @@ import io.shardfence.protocol.wire.CoordinatorCheckpoint;
 import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
+import java.util.List;
 import java.util.Optional;
 
 /** The backup schedule, and what its jobs have achieved, from which any leader can tell which job is due. */
 public final class ScheduleActions {
+    final ScheduledRecords records;
+
     private final ClusterState state;
     private final StateContext context;
     private BackupScheduleState record;
@@ -21,6 +24,7 @@ public final class ScheduleActions {
         this.state = state;
         this.context = context;
         record = checkpoint.getBackupSchedule();
+        records = new ScheduledRecords(state, context.store, checkpoint);
     }
 
     public Optional<BackupScheduleState> findSchedule() {
@@ -34,6 +38,7 @@ public final class ScheduleActions {
 
     void saveCheckpoint(CoordinatorCheckpoint.Builder checkpoint) {
         findSchedule().ifPresent(checkpoint::setBackupSchedule);
+        records.saveCheckpoint(checkpoint);
     }
 
     Outcome setSchedule(BackupSchedule schedule) {
@@ -83,6 +88,7 @@ public final class ScheduleActions {
                             && job.getResult().getBackup().getIncremental())
                     .setPublishTimeUs(job.getEndTimeUs())
                     .setDurationUs(job.getEndTimeUs() - job.getBeginTimeUs());
+            records.deleteOldRecords(List.of(record.getBackupJob(), record.getVerifyJob(), record.getPruneJob()));
         }
         record = updated.build();
     }

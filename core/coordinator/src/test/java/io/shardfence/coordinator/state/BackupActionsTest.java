@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shardfence.coordinator.fixture.StateScript;
 import io.shardfence.protocol.wire.BackupEvent;
 import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.CoordinatorCheckpoint;
+import io.shardfence.protocol.wire.KnownRepository;
+import io.shardfence.protocol.wire.RecordBackupCommand;
 import org.junit.jupiter.api.Test;
 
 class BackupActionsTest {
@@ -35,6 +38,29 @@ class BackupActionsTest {
         }
 
         assertThat(script.state.backups.listRepositories()).hasSize(BackupActions.MAX_REPOSITORY_COUNT);
+    }
+
+    @Test
+    void oldestBaseCountsUntilItsRepositoryHasANewerOneOrItIsTooOld() {
+        BackupBases bases = new BackupBases(CoordinatorCheckpoint.getDefaultInstance());
+        assertThat(bases.beginBackup(createBegin("nightly", "first"), 1, 0)).isEqualTo(1);
+        bases.finishBackup("first", 0);
+        assertThat(bases.beginBackup(createBegin("frequent", "second"), 2, 1)).isEqualTo(1);
+        bases.finishBackup("second", 1);
+        assertThat(bases.beginBackup(createBegin("nightly", "failed"), 3, 2)).isEqualTo(1);
+        assertThat(bases.beginBackup(createBegin("nightly", "third"), 4, 2)).isEqualTo(1);
+        bases.finishBackup("third", 2);
+
+        assertThat(bases.beginBackup(createBegin("nightly", "fourth"), 5, 3)).isEqualTo(2);
+        assertThat(bases.beginBackup(createBegin("nightly", "fifth"), 6, BackupBases.MAX_AGE_US + 2))
+                .isEqualTo(4);
+    }
+
+    private static RecordBackupCommand createBegin(String repositoryId, String backupId) {
+        return RecordBackupCommand.newBuilder()
+                .setBackup(backupId)
+                .setRepository(KnownRepository.newBuilder().setRepositoryId(repositoryId))
+                .build();
     }
 
     private void beginBackup(String backupId, String location) {

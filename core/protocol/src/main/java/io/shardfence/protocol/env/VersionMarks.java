@@ -12,8 +12,8 @@ import java.util.TreeMap;
 public final class VersionMarks {
     public static final VersionMarks EMPTY = new VersionMarks(new TreeMap<>());
 
-    /** More than a day of backups at intervals of five minutes. */
-    private static final int MAX_MARK_COUNT = 320;
+    /** As many as the row versions whose deletes a shard may keep. */
+    private static final int MAX_MARK_COUNT = 512;
 
     private final NavigableMap<Integer, Long> marksByVersion;
 

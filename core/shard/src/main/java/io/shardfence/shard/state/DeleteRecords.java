@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.wire.ChunkRange;
+import io.shardfence.protocol.wire.RowVersioning;
 import io.shardfence.protocol.wire.StoredDeleteRecords;
 import io.shardfence.protocol.wire.StoredDeleteVersion;
 import java.nio.ByteBuffer;
@@ -18,8 +19,11 @@ import java.util.TreeMap;
  * absent at some time in that version, so it stays true when its chunk leaves or its key is written again.
  */
 final class DeleteRecords {
-    /** A backup can be incremental on a base that is fewer than this many row versions old. */
-    static final int MAX_VERSION_COUNT = 16;
+    /** The records of this many row versions stay even if the coordinator knows of no backup that needs them. */
+    static final int MIN_VERSION_COUNT = 16;
+
+    /** Bounds the work of a delete and of a move. It is 42 hours of backups at intervals of five minutes. */
+    static final int MAX_VERSION_COUNT = 512;
     /** The records may take one part in this many of the rows' bytes. */
     private static final int ROW_BYTES_PER_RECORD_BYTE = 16;
 
@@ -117,6 +121,14 @@ final class DeleteRecords {
                 rowVersions.stream().filter(versions::containsKey).toList();
         listRanges(storedVersions, chunks, state.getSpace(), new byte[0])
                 .forEach(range -> state.store.deleteRange(range.start(), range.end()));
+    }
+
+    /** Drops the versions that precede the oldest base in use. */
+    void dropUnneededVersions(RowVersioning versioning) {
+        int nextVersion = versioning.getVersion() + 1;
+        int baseVersion = versioning.getMinBaseVersion() == 0 ? nextVersion : versioning.getMinBaseVersion();
+        dropVersionsBelow(
+                Math.max(nextVersion - MAX_VERSION_COUNT, Math.min(baseVersion, nextVersion - MIN_VERSION_COUNT)));
     }
 
     void dropVersionsBelow(int version) {

@@ -423,7 +423,7 @@ public final class ShardState {
             store.markVersion(StoreKeys.getRowTableRange(), versioning.getVersion());
         }
         rowFormat = rowFormat.mergeVersioning(versioning);
-        deleteRecords.dropVersionsBelow(rowFormat.getVersion() - DeleteRecords.MAX_VERSION_COUNT + 1);
+        deleteRecords.dropUnneededVersions(rowFormat.getVersioning());
     }
 
     /** For rows that may have been stored before this replica reached their version. */

@@ -45,11 +45,26 @@ class RowVersionsTest {
     void recordsOfOldVersionsAreDropped() {
         setRowVersion(1);
         writeAndDelete("key");
-        setRowVersion(DeleteRecords.MAX_VERSION_COUNT);
+        setRowVersion(DeleteRecords.MIN_VERSION_COUNT);
         assertThat(hasChangesFrom(donor, 1)).isTrue();
 
-        setRowVersion(DeleteRecords.MAX_VERSION_COUNT + 1);
+        setRowVersion(DeleteRecords.MIN_VERSION_COUNT + 1);
         assertThat(hasChangesFrom(donor, 1)).isFalse();
+        assertNoStoredRecords();
+    }
+
+    @Test
+    void recordsLastUntilTheOldestBaseUpToTheirLimit() {
+        setRowVersion(2);
+        writeAndDelete("key");
+        donor.minBaseVersion = 2;
+        setRowVersion(DeleteRecords.MAX_VERSION_COUNT);
+        assertThat(hasChangesFrom(donor, 1)).isFalse();
+        assertThat(hasChangesFrom(donor, 2)).isTrue();
+        assertThat(donor.state.countDeleteRecordsBlocking()).isOne();
+
+        setRowVersion(DeleteRecords.MAX_VERSION_COUNT + 2);
+        assertThat(hasChangesFrom(donor, 2)).isFalse();
         assertNoStoredRecords();
     }
 

@@ -43,6 +43,7 @@ public final class ScriptedShard {
     private long sequence;
     public ShardState state;
     public int rowVersion;
+    int minBaseVersion;
     /** 0 applies the entries as those of data directory 5, which have none. */
     public long leadershipId;
 
@@ -109,8 +110,10 @@ public final class ScriptedShard {
                 .setTerm(term)
                 .setSequence(directiveSequence)
                 .setChunkCount(chunkCount)
-                .setRowVersioning(
-                        RowVersioning.newBuilder().setVersion(rowVersion).setMarker(ByteString.copyFromUtf8(rowMarker)))
+                .setRowVersioning(RowVersioning.newBuilder()
+                        .setVersion(rowVersion)
+                        .setMinBaseVersion(minBaseVersion)
+                        .setMarker(ByteString.copyFromUtf8(rowMarker)))
                 .setInitialChunks(shard == 0 ? ALL_CHUNKS : ChunkRange.getDefaultInstance())
                 .addAllCopies(List.of(copies));
         if (checksumMarker != null) {
