@@ -9,17 +9,11 @@ import io.shardfence.protocol.env.StateStore;
 import io.shardfence.raft.RaftOptions;
 import io.shardfence.raft.RaftProbe;
 import io.shardfence.raft.StateMachine;
-import io.shardfence.raft.host.RaftGroup;
-import io.shardfence.raft.host.RaftHost;
-import io.shardfence.raft.host.ReadMonitor;
-import io.shardfence.raft.host.WitnessStore;
 import io.shardfence.raft.log.EntryCache;
-import io.shardfence.raft.recovery.ShutdownTokens;
-import io.shardfence.raft.recovery.SoleVoterCheck;
-import io.shardfence.raft.recovery.StoreReplacement;
+import io.shardfence.raft.log.LogHost;
 import io.shardfence.transfer.Pacer;
 import io.shardfence.transfer.TableTransfers;
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -29,11 +23,13 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The services and counters that all groups of a process share. */
-public final class HostContext {
+public final class HostContext implements LogHost {
+    public static final int TICKS_PER_HEARTBEAT = 2;
+
     public final Environment environment;
     public final int nodeId;
 
-    /** See {@link RaftHost#setPausedRebuilds}. */
+    /** See {@code RaftHost.setPausedRebuilds}. */
     public Set<Integer> pausedRebuilds = Set.of();
 
     public final Scheduler scheduler;
@@ -41,8 +37,8 @@ public final class HostContext {
     public final StateStore stateStore;
     public final StateMachine.Factory machineFactory;
     public final RaftOptions options;
-    public final Int2ObjectLinkedOpenHashMap<RaftGroup> groups = new Int2ObjectLinkedOpenHashMap<>();
-    public final EntryCache.Budget cacheBudget;
+    public final Int2ObjectMap<? extends HostedGroup> groups;
+    private final EntryCache.Budget cacheBudget;
     public final RunningClock clock;
     public final TurnRunner turns;
     public final Outbox outbox;
@@ -60,7 +56,7 @@ public final class HostContext {
     /** The start id in the last reply of each commit witness. */
     public final Map<Integer, Long> witnessStartIds = new TreeMap<>();
 
-    /** See {@link RaftHost#setWitnessCandidates}. */
+    /** See {@code RaftHost.setWitnessCandidates}. */
     public IntFunction<List<Integer>> witnessCandidates = group -> List.of();
 
     private final long startTimeMs;
@@ -72,18 +68,20 @@ public final class HostContext {
     /** The present store has damage that no rebuild removes, or damaged stores are kept beside it. */
     public boolean storeDamaged;
 
-    public @Nullable StoreReplacement replacement;
+    public @Nullable KeptStores keptStores;
     /** No message is sent or received any more. */
     public boolean sealed;
 
     private boolean outOfSpace;
 
     public HostContext(
+            Int2ObjectMap<? extends HostedGroup> groups,
             Environment environment,
             LogStore logStore,
             StateStore stateStore,
             StateMachine.Factory machineFactory,
             RaftOptions options) {
+        this.groups = groups;
         this.environment = environment;
         this.logStore = logStore;
         this.stateStore = stateStore;
@@ -122,7 +120,7 @@ public final class HostContext {
     }
 
     public long getTickIntervalMs() {
-        return getHeartbeatIntervalMs() / RaftHost.TICKS_PER_HEARTBEAT;
+        return getHeartbeatIntervalMs() / TICKS_PER_HEARTBEAT;
     }
 
     public long getFailureTimeoutMs() {
@@ -130,7 +128,7 @@ public final class HostContext {
     }
 
     public boolean hasKeptStores() {
-        return replacement != null && replacement.hasKeptStores();
+        return keptStores != null && keptStores.hasKeptStores();
     }
 
     public boolean declinesLeadership() {
@@ -146,6 +144,27 @@ public final class HostContext {
         return isDiskHung() || flusher.isHung();
     }
 
+    @Override
+    public LogStore getLogStore() {
+        return logStore;
+    }
+
+    @Override
+    public EntryCache.Budget getCacheBudget() {
+        return cacheBudget;
+    }
+
+    @Override
+    public void recordAppend(long costBytes) {
+        appendedBytes += costBytes;
+    }
+
+    @Override
+    public void invalidateMembers() {
+        peers.invalidateMembers();
+    }
+
+    @Override
     public void hitProbe(RaftProbe probe) {
         environment.tracer().hitProbe(probe);
     }

@@ -1,6 +1,5 @@
 package io.shardfence.raft.context;
 
-import io.shardfence.raft.host.RaftGroup;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +23,7 @@ public final class LogSyncer {
         this.host = host;
     }
 
-    public void request(RaftGroup group) {
+    public void request(HostedGroup group) {
         groups.add(group);
         host.turns.request();
     }
@@ -35,7 +34,7 @@ public final class LogSyncer {
                 && startTimesMs.isEmpty()
                 && host.getNowMs() - lastSyncTimeMs >= MAX_IDLE_MS
                 && !host.stateStore.getDiskUsage().isOutOfSpace()) {
-            host.groups.values().stream().findFirst().ifPresent(RaftGroup::saveState);
+            host.groups.values().stream().findFirst().ifPresent(HostedGroup::saveState);
         }
     }
 

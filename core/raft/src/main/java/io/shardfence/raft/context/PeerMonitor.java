@@ -2,7 +2,6 @@ package io.shardfence.raft.context;
 
 import io.shardfence.protocol.wire.RaftBatch;
 import io.shardfence.protocol.wire.RaftHeartbeat;
-import io.shardfence.raft.host.RaftGroup;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -157,7 +156,7 @@ public final class PeerMonitor {
         if (ownDiskNearlyFull != host.stateStore.isDiskNearlyFull()) {
             ownDiskNearlyFull = !ownDiskNearlyFull;
             // An idle group gets no tick, and so would not hand over.
-            host.groups.values().forEach(RaftGroup::requestFlush);
+            host.groups.values().forEach(HostedGroup::requestFlush);
         }
         if (heartbeatDue) {
             suspectedPeers = peers.values().stream()
@@ -238,8 +237,8 @@ public final class PeerMonitor {
     private void updateMembers() {
         membersChanged = false;
         peers.values().forEach(peer -> peer.sharesGroup = false);
-        for (RaftGroup group : host.groups.values()) {
-            for (int node : group.log.memberships.getNodes()) {
+        for (HostedGroup group : host.groups.values()) {
+            for (int node : group.getLog().memberships.getNodes()) {
                 if (node != host.nodeId) {
                     getPeer(node).sharesGroup = true;
                 }

@@ -2,7 +2,6 @@ package io.shardfence.raft.context;
 
 import io.shardfence.protocol.wire.RaftHeartbeat;
 import io.shardfence.protocol.wire.SlowResource;
-import io.shardfence.raft.host.RaftGroup;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.Arrays;
 import java.util.function.ToLongFunction;
@@ -170,7 +169,7 @@ public final class SlownessMonitor {
                     getLinkMinimum(latency -> latency.valueMs),
                     syncLatency.valueMs);
             // An idle group gets no tick, and so would not hand over.
-            host.groups.values().forEach(RaftGroup::requestFlush);
+            host.groups.values().forEach(HostedGroup::requestFlush);
         }
     }
 

@@ -1,6 +1,5 @@
 package io.shardfence.raft.context;
 
-import io.shardfence.raft.host.RaftGroup;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -49,7 +48,7 @@ public final class StateFlusher {
                 host.getNowMs() + intervalMs - host.environment.random().nextLong(intervalMs / 4 + 1);
     }
 
-    public void recordApplied(RaftGroup group, long byteCount) {
+    public void recordApplied(HostedGroup group, long byteCount) {
         changedGroups.add(group);
         appliedBytes += byteCount;
         lastProgressMs = host.getNowMs();
@@ -107,7 +106,7 @@ public final class StateFlusher {
 
     /** No state machine may be in the middle of an entry. */
     public void commitBatch() {
-        changedGroups.drain(group -> group.applier.saveState());
+        changedGroups.drain(group -> group.saveAppliedState());
         host.stateStore.commit();
         unflushed = true;
         batchDueTimeMs = host.getNowMs() + BATCH_INTERVAL_MS;
@@ -122,7 +121,7 @@ public final class StateFlusher {
         appliedBytes = 0;
         scheduleNextFlush();
         List<Runnable> completions = new ArrayList<>();
-        host.groups.values().forEach(group -> completions.add(group.retention.prepareFlush()));
+        host.groups.values().forEach(group -> completions.add(group.prepareStateFlush()));
         completions.addAll(callbacks);
         callbacks = new ArrayList<>();
         host.stateStore.flush(() -> {

@@ -1,7 +1,6 @@
 package io.shardfence.raft.context;
 
 import io.shardfence.protocol.env.DeferredTask;
-import io.shardfence.raft.host.RaftGroup;
 import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
 
 /** After each batch of input: applies a bounded number of entries, then sends and syncs for all groups at once. */
@@ -22,7 +21,7 @@ public final class TurnRunner {
     private final GroupQueue activeGroups = new GroupQueue();
 
     /** The followers that collect committed entries, with the time at which each applies them, in ascending order. */
-    private final Object2LongLinkedOpenHashMap<RaftGroup> applyTimesMs = new Object2LongLinkedOpenHashMap<>();
+    private final Object2LongLinkedOpenHashMap<HostedGroup> applyTimesMs = new Object2LongLinkedOpenHashMap<>();
 
     private boolean running;
     private boolean continuationScheduled;
@@ -40,13 +39,13 @@ public final class TurnRunner {
         }
     }
 
-    public void requestApply(RaftGroup group) {
+    public void requestApply(HostedGroup group) {
         applicableGroups.add(group);
         request();
     }
 
-    public void requestDelayedApply(RaftGroup group) {
-        if (group.log.getUnappliedBytes() > MAX_DELAYED_BYTES) {
+    public void requestDelayedApply(HostedGroup group) {
+        if (group.getLog().getUnappliedBytes() > MAX_DELAYED_BYTES) {
             requestApply(group);
         } else if (!applyTimesMs.containsKey(group)) {
             applyTimesMs.put(group, host.scheduler.getNowMs() + APPLY_DELAY_MS);
@@ -61,7 +60,7 @@ public final class TurnRunner {
         }
     }
 
-    public void requestFlush(RaftGroup group) {
+    public void requestFlush(HostedGroup group) {
         changedGroups.add(group);
         request();
     }
@@ -117,7 +116,7 @@ public final class TurnRunner {
         applyBudget = MAX_APPLIED_ENTRIES_PER_TURN;
         while (applyBudget > 0 && canApply() && host.scheduler.getNowMs() < deadlineMs) {
             applicableGroups.visitFirst(
-                    group -> applyBudget -= group.applier.applyEntries(MAX_APPLIED_ENTRIES_PER_GROUP, deadlineMs));
+                    group -> applyBudget -= group.applyEntries(MAX_APPLIED_ENTRIES_PER_GROUP, deadlineMs));
         }
     }
 }

@@ -9,7 +9,6 @@ import io.shardfence.protocol.wire.RaftWitnessRequest;
 import io.shardfence.protocol.wire.WaitingReplica;
 import io.shardfence.raft.Quorums;
 import io.shardfence.raft.context.HostContext;
-import io.shardfence.raft.host.RaftGroup;
 import io.shardfence.raft.log.HardState;
 import io.shardfence.raft.log.LeadershipIds;
 import io.shardfence.raft.log.LogPosition;
@@ -36,7 +35,7 @@ public final class Election {
     private static final int MAX_UNWITNESSED_PRE_VOTES = 8;
     private static final int LEARNER_DELAY_PRE_VOTES = 16;
 
-    private final RaftGroup group;
+    private final ElectionGroup group;
     private final HostContext host;
     private Scheduler.@Nullable Cancellable timer;
     private @Nullable Ballot preVotes;
@@ -55,7 +54,7 @@ public final class Election {
     /** While a vote waits for the disk, another term would only make that wait useless. */
     private int unsyncedVoteCount;
 
-    public Election(RaftGroup group, HostContext host) {
+    public Election(ElectionGroup group, HostContext host) {
         this.group = group;
         this.host = host;
     }
@@ -123,7 +122,7 @@ public final class Election {
         if (request.getPreVote()) {
             onPreVoteRequest(peer, term, position, request);
         } else if (term == group.getTerm()
-                && (group.state.votedFor == HardState.NO_VOTE || group.state.votedFor == peer)
+                && (group.getHardState().votedFor == HardState.NO_VOTE || group.getHardState().votedFor == peer)
                 && mayVoteFor(position, request)) {
             // A reply that named a later incarnation would count beside the vote of a second process of this node.
             long incarnation = group.getIncarnation(host.nodeId);
@@ -172,18 +171,18 @@ public final class Election {
                 .filter(voter -> !host.peers.isAlive(voter))
                 .toList();
         return WaitingReplica.newBuilder()
-                .setGroup(group.id)
+                .setGroup(group.getId())
                 .setLacksCommitWitness(true)
                 .addAllMissingNodes(silentVoters)
                 .addAllSilentNodes(silentVoters)
-                .addAllMissingCommitWitnesses(group.witnessQuorum.listWitnesses())
+                .addAllMissingCommitWitnesses(group.getWitnessQuorum().listWitnesses())
                 .setTrustResumes(true)
                 .build();
     }
 
     public void waiveMissingWitnesses() {
         if (lacksWitness()) {
-            group.witnessQuorum.waiveWitnesses(group.witnessQuorum.listWitnesses());
+            group.getWitnessQuorum().waiveWitnesses(group.getWitnessQuorum().listWitnesses());
         }
     }
 
@@ -197,7 +196,7 @@ public final class Election {
             earlyPreVote = new EarlyPreVote(peer, term, request, host.getNowMs());
         }
         boolean available = group.getLeader() == 0 && unsyncedVoteCount == 0;
-        LogPosition ownPosition = group.log.getLastPosition();
+        LogPosition ownPosition = group.getLog().getLastPosition();
         boolean betterCandidate =
                 !position.isAtLeast(ownPosition) || (position.equals(ownPosition) && hasPriorityOver(peer));
         boolean granted = available && !betterCandidate && term >= group.getTerm() && mayVoteFor(position, request);
@@ -221,10 +220,10 @@ public final class Election {
     }
 
     private boolean mayVoteFor(LogPosition position, RaftVoteRequest request) {
-        return position.isAtLeast(group.log.getLastPosition())
-                && group.recovery.mayVoteFor(position)
-                && group.divergence.isSameHistory(request.getBranchesList())
-                && !group.divergence.isConfirmed();
+        return position.isAtLeast(group.getLog().getLastPosition())
+                && group.getRecovery().mayVoteFor(position)
+                && group.getDivergence().isSameHistory(request.getBranchesList())
+                && !group.getDivergence().isConfirmed();
     }
 
     /**
@@ -232,11 +231,11 @@ public final class Election {
      * only log that reaches the recovery floor of the voters.
      */
     private boolean canCampaign() {
-        return group.recovery.isComplete()
+        return group.getRecovery().isComplete()
                 && (group.getVoters().contains(host.nodeId) || preVoteCount >= LEARNER_DELAY_PRE_VOTES)
                 && unsyncedVoteCount == 0
-                && !group.snapshotReceiver.isReplacingLog()
-                && !group.divergence.isConfirmed()
+                && !group.getSnapshotReceiver().isReplacingLog()
+                && !group.getDivergence().isConfirmed()
                 && !host.declinesLeadership();
     }
 
@@ -260,12 +259,12 @@ public final class Election {
         saveVote(
                 host.nodeId,
                 ballot.id(),
-                () -> countGrant(host.nodeId, ballot.id(), group.divergence.needsBranch(host.nodeId)));
+                () -> countGrant(host.nodeId, ballot.id(), group.getDivergence().needsBranch(host.nodeId)));
     }
 
     private void saveVote(int candidate, long ballotId, Runnable onDurable) {
-        group.divergence.recordVote(LeadershipIds.createId(group.getTerm(), (int) ballotId));
-        group.state.votedFor = candidate;
+        group.getDivergence().recordVote(LeadershipIds.createId(group.getTerm(), (int) ballotId));
+        group.getHardState().votedFor = candidate;
         unsyncedVoteCount++;
         group.saveState(() -> {
             unsyncedVoteCount--;
@@ -279,18 +278,21 @@ public final class Election {
     private Ballot openBallot(boolean preVote) {
         Ballot ballot =
                 new Ballot(host.environment.random().nextLong(), new TreeMap<>(), new TreeMap<>(), new TreeSet<>());
-        Set<Integer> witnesses = group.witnessQuorum.listWitnesses();
+        Set<Integer> witnesses = group.getWitnessQuorum().listWitnesses();
         witnesses.forEach(node -> ballot.witnessStartIds().put(node, host.witnessStartIds.getOrDefault(node, 0L)));
-        group.witnessQuorum.sendRequest(
-                witnesses,
-                RaftWitnessRequest.newBuilder().setRequestId(ballot.id()).setImposesTerm(!preVote));
-        LogPosition position = group.log.getLastPosition();
+        group.getWitnessQuorum()
+                .sendRequest(
+                        witnesses,
+                        RaftWitnessRequest.newBuilder()
+                                .setRequestId(ballot.id())
+                                .setImposesTerm(!preVote));
+        LogPosition position = group.getLog().getLastPosition();
         RaftVoteRequest request = RaftVoteRequest.newBuilder()
                 .setBallotId(ballot.id())
                 .setPreVote(preVote)
                 .setLastIndex(position.index())
                 .setLastTerm(position.term())
-                .addAllBranches(group.log.branches.getLatest())
+                .addAllBranches(group.getLog().branches.getLatest())
                 .build();
         for (int voter : group.getVoters()) {
             if (voter != host.nodeId) {
@@ -322,7 +324,7 @@ public final class Election {
         return ballot != null
                 && ballot.id() == ballotId
                 && hasMajority(ballot)
-                && group.witnessQuorum.isSatisfied(ballot.grants()::containsKey, ballot.witnesses()::contains);
+                && group.getWitnessQuorum().isSatisfied(ballot.grants()::containsKey, ballot.witnesses()::contains);
     }
 
     private boolean hasMajority(Ballot ballot) {
@@ -334,7 +336,7 @@ public final class Election {
         RaftVoteReply.Builder reply = RaftVoteReply.newBuilder()
                 .setBallotId(request.getBallotId())
                 .setGranted(granted)
-                .setNeedsBranch(group.divergence.needsBranch(peer));
+                .setNeedsBranch(group.getDivergence().needsBranch(peer));
         group.send(peer, Lane.CONTROL, group.createMessageWithIncarnations().setVoteReply(reply));
     }
 

@@ -1,6 +1,7 @@
 package io.shardfence.raft.host;
 
 import io.shardfence.raft.context.HostContext;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -13,16 +14,18 @@ final class IsolationMonitor {
     private static final long MIN_ISOLATION_MS = 4_000;
 
     private final HostContext host;
+    private final Collection<RaftGroup> groups;
     private final Set<Integer> unlinkedPeers = new TreeSet<>();
     private long lastLinkedMs;
 
-    IsolationMonitor(HostContext host) {
+    IsolationMonitor(HostContext host, Collection<RaftGroup> groups) {
+        this.groups = groups;
         this.host = host;
         lastLinkedMs = host.getNowMs();
     }
 
     List<Integer> checkLinks() {
-        for (RaftGroup group : host.groups.values()) {
+        for (RaftGroup group : groups) {
             List<Integer> members = group.getMembers();
             unlinkedPeers.addAll(members.isEmpty() ? group.state.contacts : members);
         }

@@ -12,11 +12,12 @@ import io.shardfence.protocol.wire.RaftCheckpoint;
 import io.shardfence.protocol.wire.RaftHardState;
 import io.shardfence.protocol.wire.RaftMembership;
 import io.shardfence.protocol.wire.RaftMessage;
+import io.shardfence.protocol.wire.RaftWitnessReply;
 import io.shardfence.protocol.wire.ReplicaState;
 import io.shardfence.raft.RaftProbe;
-import io.shardfence.raft.Replica;
 import io.shardfence.raft.context.HostContext;
 import io.shardfence.raft.election.Election;
+import io.shardfence.raft.election.ElectionGroup;
 import io.shardfence.raft.log.HardState;
 import io.shardfence.raft.log.LeadershipIds;
 import io.shardfence.raft.log.LogPosition;
@@ -34,9 +35,11 @@ import io.shardfence.raft.replication.LogRetention;
 import io.shardfence.raft.replication.MembershipTarget;
 import io.shardfence.raft.replication.Revocation;
 import io.shardfence.raft.replication.WitnessQuorum;
+import io.shardfence.raft.snapshot.SnapshotGroup;
 import io.shardfence.raft.snapshot.SnapshotReceiver;
 import io.shardfence.raft.snapshot.SnapshotSender;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +47,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One replica: its term, role and commit index, and the components that act on them. */
-public final class RaftGroup implements Replica {
+public final class RaftGroup implements SnapshotGroup, ElectionGroup {
     private static final Logger LOG = LoggerFactory.getLogger(RaftGroup.class);
     private static final long MAX_UNAPPLIED_BYTES = 256 << 20;
     private static final int MAX_COMMAND_BYTES = Limits.MAX_MESSAGE_BYTES / 2;
@@ -66,10 +69,10 @@ public final class RaftGroup implements Replica {
     public final IntactCopies intactCopies;
     public final KeptCommits keptCommits;
     final MessageDispatcher dispatcher;
-    /** The term that this replica leads, if at all, because of {@link #stepDownSuspendingPreference}. */
-    public long preferenceSuspendedTerm;
+    long preferenceSuspendedTerm;
 
     private final HostContext host;
+    private final Collection<RaftGroup> hostedGroups;
     private final List<Runnable> syncCallbacks = new ArrayList<>();
     private @Nullable Leader leaderRole;
     private int leaderId;
@@ -77,9 +80,15 @@ public final class RaftGroup implements Replica {
     private MembershipTarget target = MembershipTarget.NONE;
     private boolean closed;
 
-    RaftGroup(int id, HostContext host, RaftHardState stored, RaftCheckpoint checkpoint) {
+    RaftGroup(
+            int id,
+            HostContext host,
+            Collection<RaftGroup> hostedGroups,
+            RaftHardState stored,
+            RaftCheckpoint checkpoint) {
         this.id = id;
         this.host = host;
+        this.hostedGroups = hostedGroups;
         state = new HardState(stored);
         log = new RaftLog(id, host);
         applier = new Applier(this, host, checkpoint);
@@ -156,6 +165,7 @@ public final class RaftGroup implements Replica {
         applier.closeMachine();
     }
 
+    @Override
     public boolean isClosed() {
         return closed;
     }
@@ -261,6 +271,7 @@ public final class RaftGroup implements Replica {
                 && !latest.getChanged();
     }
 
+    @Override
     public MembershipTarget getTarget() {
         return target;
     }
@@ -370,16 +381,17 @@ public final class RaftGroup implements Replica {
         host.flusher.requestSoon();
     }
 
+    @Override
     public boolean isMembershipCommitted() {
         return log.memberships.getLatest().getIndex() <= state.commitIndex;
     }
 
-    /** Returns the leader's state from the moment of election, which precedes {@link #isLeader}. */
+    @Override
     public @Nullable Leader getLeaderRole() {
         return leaderRole;
     }
 
-    /** Enters a higher term, without a vote or a leader. */
+    @Override
     public void enterTerm(long term) {
         stopLeading();
         state.term = term;
@@ -390,6 +402,7 @@ public final class RaftGroup implements Replica {
         saveState();
     }
 
+    @Override
     public void becomeLeader(long leadershipId, boolean startsBranch) {
         LOG.debug("node {} leads group {} in term {}", host.nodeId, id, state.term);
         host.electionCount++;
@@ -401,6 +414,7 @@ public final class RaftGroup implements Replica {
         leaderRole.start(startsBranch);
     }
 
+    @Override
     public void setLeader(int node) {
         if (leaderId != node) {
             leaderId = node;
@@ -409,7 +423,7 @@ public final class RaftGroup implements Replica {
         }
     }
 
-    /** Forgets the leader of the present term, which may be this replica, and prepares to campaign. */
+    @Override
     public void forgetLeader() {
         int formerLeader = leaderId;
         if (leaderRole != null) {
@@ -421,6 +435,7 @@ public final class RaftGroup implements Replica {
         requestFlush();
     }
 
+    @Override
     public void commitThrough(long index, boolean mayDelayApply) {
         long previousIndex = state.commitIndex;
         if (index > previousIndex) {
@@ -439,24 +454,26 @@ public final class RaftGroup implements Replica {
         }
     }
 
+    @Override
     public void writeEntry(long index, long term, ByteString payload) {
         log.write(index, term, payload);
         host.syncer.request(this);
     }
 
+    @Override
     public void saveState() {
         writeHardState();
         host.syncer.request(this);
         requestFlush();
     }
 
-    /** Saves the hard state, and runs {@code onDurable} when it and the present log are durable. */
+    @Override
     public void saveState(Runnable onDurable) {
         syncCallbacks.add(onDurable);
         saveState();
     }
 
-    /** Returns the task to run when a sync that starts now has completed. */
+    @Override
     public Runnable prepareSync() {
         if (!closed && savedCommitIndex < state.commitIndex) {
             // If these stores are damaged later, this index is the floor of the replica that replaces them.
@@ -474,6 +491,7 @@ public final class RaftGroup implements Replica {
         };
     }
 
+    @Override
     public void onLogDurable() {
         recovery.onLogDurable();
         if (leaderRole != null) {
@@ -492,19 +510,22 @@ public final class RaftGroup implements Replica {
         return createMessage().setIncarnations(state.incarnations.toMessage());
     }
 
+    @Override
     public void send(int peer, Lane lane, RaftMessage.Builder message) {
         host.outbox.add(peer, lane, message.build());
     }
 
+    @Override
     public Lane getAppendLane() {
         return id == Groups.COORDINATOR ? Lane.CONTROL : Lane.DATA;
     }
 
+    @Override
     public void requestFlush() {
         host.turns.requestFlush(this);
     }
 
-    /** Runs at the end of a turn in which the group changed. */
+    @Override
     public void flush() {
         applier.reportLeadership();
         if (leaderRole != null) {
@@ -514,7 +535,7 @@ public final class RaftGroup implements Replica {
         }
     }
 
-    /** Returns whether the group needs the next tick even if nothing happens until then. */
+    @Override
     public boolean onTick() {
         boolean recovering = recovery.onTick();
         boolean sending = snapshotSender.onTick();
@@ -538,12 +559,139 @@ public final class RaftGroup implements Replica {
         }
     }
 
+    @Override
     public void onPeerChange(int node, boolean alive) {
         if (leaderRole != null) {
             leaderRole.requestProbe(node);
         } else if (node == leaderId && !alive) {
             forgetLeader();
         }
+    }
+
+    @Override
+    public int applyEntries(int maxCount, long deadlineMs) {
+        return applier.applyEntries(maxCount, deadlineMs);
+    }
+
+    @Override
+    public void saveAppliedState() {
+        applier.saveState();
+    }
+
+    @Override
+    public Runnable prepareStateFlush() {
+        return retention.prepareFlush();
+    }
+
+    @Override
+    public void onWitnessReply(int witness, RaftWitnessReply reply) {
+        recovery.onWitnessReply(witness, reply);
+        election.onWitnessReply(witness, reply);
+    }
+
+    @Override
+    public void onLogContradiction() {
+        conflicts.onContradiction();
+    }
+
+    @Override
+    public void closeBallots() {
+        election.closeBallots();
+    }
+
+    @Override
+    public void onRecovered() {
+        election.onRecovered();
+    }
+
+    @Override
+    public void closeOutgoingSnapshots() {
+        snapshotSender.closeAll();
+    }
+
+    @Override
+    public Collection<RaftGroup> listHostedGroups() {
+        return hostedGroups;
+    }
+
+    @Override
+    public long getPreferenceSuspendedTerm() {
+        return preferenceSuspendedTerm;
+    }
+
+    @Override
+    public int getId() {
+        return id;
+    }
+
+    @Override
+    public HardState getHardState() {
+        return state;
+    }
+
+    @Override
+    public RaftLog getLog() {
+        return log;
+    }
+
+    @Override
+    public Applier getApplier() {
+        return applier;
+    }
+
+    @Override
+    public LogRetention getRetention() {
+        return retention;
+    }
+
+    @Override
+    public Follower getFollower() {
+        return follower;
+    }
+
+    @Override
+    public Recovery getRecovery() {
+        return recovery;
+    }
+
+    @Override
+    public Revocation getRevocation() {
+        return revocation;
+    }
+
+    @Override
+    public WitnessQuorum getWitnessQuorum() {
+        return witnessQuorum;
+    }
+
+    @Override
+    public Divergence getDivergence() {
+        return divergence;
+    }
+
+    @Override
+    public LogConflicts getConflicts() {
+        return conflicts;
+    }
+
+    @Override
+    public SnapshotSender getSnapshotSender() {
+        return snapshotSender;
+    }
+
+    @Override
+    public SnapshotReceiver getSnapshotReceiver() {
+        return snapshotReceiver;
+    }
+
+    @Override
+    public IntactCopies getIntactCopies() {
+        return intactCopies;
+    }
+
+    @Override
+    public KeptCommits getKeptCommits() {
+        return keptCommits;
     }
 
     private void writeHardState() {

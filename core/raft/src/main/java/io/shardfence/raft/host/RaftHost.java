@@ -26,14 +26,16 @@ import io.shardfence.raft.RaftProbe;
 import io.shardfence.raft.RetainedRows;
 import io.shardfence.raft.StateMachine;
 import io.shardfence.raft.context.HostContext;
+import io.shardfence.raft.context.ShutdownTokens;
+import io.shardfence.raft.context.WitnessStore;
 import io.shardfence.raft.log.HardState;
 import io.shardfence.raft.log.StorageFormat;
-import io.shardfence.raft.recovery.ShutdownTokens;
 import io.shardfence.raft.recovery.StoreReplacement;
 import io.shardfence.raft.replication.Leader;
 import io.shardfence.raft.snapshot.SnapshotSender;
 import io.shardfence.transfer.Pacer;
 import io.shardfence.transfer.TableTransfers;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -50,14 +52,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicas of all Raft groups in one process. It performs no I/O itself, and is confined to one thread. */
 public final class RaftHost {
-    public static final int TICKS_PER_HEARTBEAT = 2;
     private static final long AUDIT_INTERVAL_MS = 1_000;
 
+    private final Int2ObjectLinkedOpenHashMap<RaftGroup> replicas = new Int2ObjectLinkedOpenHashMap<>();
     private final HostContext host;
     private final Set<Integer> knownMembers = new TreeSet<>();
     private final KeyValueStore nodeStore;
     private final IsolationMonitor isolation;
     private final Eraser eraser;
+    private @Nullable StoreReplacement replacement;
     private final List<Integer> unsyncedRemovals = new ArrayList<>();
     private IntFunction<DiskTrust> diskTrust = group -> DiskTrust.UNPROVED;
     private boolean started;
@@ -70,8 +73,8 @@ public final class RaftHost {
             StateStore stateStore,
             StateMachine.Factory machineFactory,
             RaftOptions options) {
-        host = new HostContext(environment, logStore, stateStore, machineFactory, options);
-        isolation = new IsolationMonitor(host);
+        host = new HostContext(replicas, environment, logStore, stateStore, machineFactory, options);
+        isolation = new IsolationMonitor(host, replicas.values());
         eraser = new Eraser(host);
         nodeStore = new PrefixedStore(stateStore, StorageFormat.getNodePrefix());
     }
@@ -81,7 +84,8 @@ public final class RaftHost {
      * assignedGroups} supplies nothing until the topology is known.
      */
     public void enableStoreReplacement(DamagedStores stores, Supplier<Optional<List<Integer>>> assignedGroups) {
-        host.replacement = new StoreReplacement(host, stores, assignedGroups);
+        replacement = new StoreReplacement(host, replicas, stores, assignedGroups);
+        host.keptStores = replacement;
     }
 
     /**
@@ -102,16 +106,16 @@ public final class RaftHost {
         logs.removeIf(WitnessStore::isWitnessRecord);
         Map<Integer, RaftCheckpoint> checkpoints = new TreeMap<>();
         logs.forEach(stored -> checkpoints.put(stored.group(), readCheckedCheckpoint(stored)));
-        if (host.replacement != null) {
-            host.replacement.start();
+        if (replacement != null) {
+            replacement.start();
         }
         for (LogStore.RecoveredLog stored : logs) {
             RaftCheckpoint checkpoint = Objects.requireNonNull(checkpoints.get(stored.group()));
             RaftHardState storedState = HardState.decode(stored.metadata());
-            RaftGroup group = new RaftGroup(stored.group(), host, storedState, checkpoint);
+            RaftGroup group = new RaftGroup(stored.group(), host, replicas.values(), storedState, checkpoint);
             group.restoreLog(stored, storedState, checkpoint);
             group.recovery.setDiskTrust(diskTrust.apply(group.id));
-            host.groups.put(group.id, group);
+            replicas.put(group.id, group);
         }
         deleteUntrustedWitnessRecords();
         // These groups were removed after the last flush.
@@ -124,7 +128,7 @@ public final class RaftHost {
         copyGroups().forEach(RaftGroup::start);
         host.stateStore
                 .recoverCheckpoints()
-                .forEach((label, checkpoint) -> SnapshotSender.resumeTransfer(host, label, checkpoint));
+                .forEach((label, checkpoint) -> SnapshotSender.resumeTransfer(host, replicas, label, checkpoint));
         host.flusher.scheduleNextFlush();
         lastAuditMs = host.getNowMs();
         runTick();
@@ -133,7 +137,7 @@ public final class RaftHost {
     /** Selects the rule of each stored replica that has not recovered yet. It may precede {@link #start}. */
     public void setDiskTrust(IntFunction<DiskTrust> trustByGroup) {
         diskTrust = trustByGroup;
-        host.groups.values().forEach(group -> group.recovery.setDiskTrust(trustByGroup.apply(group.id)));
+        replicas.values().forEach(group -> group.recovery.setDiskTrust(trustByGroup.apply(group.id)));
         deleteUntrustedWitnessRecords();
     }
 
@@ -149,18 +153,18 @@ public final class RaftHost {
 
     /** Returns the commit witnesses in the newest membership of the replica of {@code group}, which must exist. */
     public List<Integer> getCommitWitnesses(int group) {
-        return host.groups.get(group).log.memberships.getLatest().getCommitWitnessesList();
+        return replicas.get(group).log.memberships.getLatest().getCommitWitnessesList();
     }
 
     /** Returns whether this process has a replica of {@code group} that is neither empty nor in need of a snapshot. */
     public boolean hasReplicaState(int group) {
-        RaftGroup replica = host.groups.get(group);
+        RaftGroup replica = replicas.get(group);
         return replica != null && replica.state.initialized && !replica.snapshotReceiver.needsSnapshot();
     }
 
     /** Returns the groups whose replica has a state, and every entry that it has ever acknowledged. */
     public List<Integer> listIntactGroups() {
-        return host.groups.values().stream()
+        return replicas.values().stream()
                 .filter(group -> group.recovery.hasAppliedRecoveredLog() && hasReplicaState(group.id))
                 .map(group -> group.id)
                 .toList();
@@ -178,17 +182,16 @@ public final class RaftHost {
 
     /** Returns a range that encloses the keys of {@code group}'s state machine, none of which is empty. */
     public static KeyRange getGroupRange(int group) {
-        byte[] prefix = StorageFormat.getGroupPrefix(group);
-        return new KeyRange(KeyRange.createClosed(prefix, prefix).end(), StorageFormat.getGroupEnd(group));
+        return StorageFormat.getGroupRange(group);
     }
 
     public boolean hasGroup(int group) {
-        return host.groups.containsKey(group);
+        return replicas.containsKey(group);
     }
 
     /** Returns the ids of the hosted groups in ascending order. */
     public List<Integer> getGroups() {
-        return host.groups.keySet().intStream().sorted().boxed().toList();
+        return replicas.keySet().intStream().sorted().boxed().toList();
     }
 
     /**
@@ -204,16 +207,16 @@ public final class RaftHost {
             RaftGroup replica = createGroup(group);
             replica.bootstrap(voters);
             replica.start();
-        } else if (host.groups.get(group).isBlank()) {
+        } else if (replicas.get(group).isBlank()) {
             // A crash interrupted an earlier call.
-            host.groups.get(group).bootstrap(voters);
+            replicas.get(group).bootstrap(voters);
         }
     }
 
     /** Creates an empty replica of an existing group, unless this process has one. It asks {@code peers} to recover. */
     public void joinGroup(int group, List<Integer> peers) {
         boolean created = !hasGroup(group);
-        RaftGroup replica = created ? createGroup(group) : host.groups.get(group);
+        RaftGroup replica = created ? createGroup(group) : replicas.get(group);
         replica.state.contacts = List.copyOf(peers);
         if (created) {
             replica.start();
@@ -232,7 +235,7 @@ public final class RaftHost {
 
     /** Makes the replica of {@code group} recover again if it is the only voter, because another possible voter has appeared. */
     public void recheckSoleVoter(int group) {
-        RaftGroup replica = host.groups.get(group);
+        RaftGroup replica = replicas.get(group);
         if (replica != null && replica.getVoters().equals(List.of(host.nodeId))) {
             replica.recovery.startNewIncarnation();
         }
@@ -243,7 +246,7 @@ public final class RaftHost {
      * again for a later target, the replica stays: it may have acknowledged entries.
      */
     public void removeGroupUnlessAddedAgain(int group, long targetVersion) {
-        RaftGroup replica = host.groups.get(group);
+        RaftGroup replica = replicas.get(group);
         if (replica == null
                 || !replica.getMembers().contains(host.nodeId)
                 || replica.log.memberships.getLatest().getTargetVersion() <= targetVersion) {
@@ -253,7 +256,7 @@ public final class RaftHost {
 
     /** Closes the replica, if there is one, and deletes its log and state. */
     public void removeGroup(int group) {
-        RaftGroup replica = host.groups.remove(group);
+        RaftGroup replica = replicas.remove(group);
         if (replica != null) {
             replica.close();
             host.logStore.removeGroup(group);
@@ -270,7 +273,7 @@ public final class RaftHost {
         }
         host.peers.onBatch(peer, batch);
         for (RaftMessage message : batch.getMessagesList()) {
-            RaftGroup group = host.groups.get(message.getGroup());
+            RaftGroup group = replicas.get(message.getGroup());
             if (message.hasWitnessRequest()) {
                 host.witnessStore.onRequest(peer, message);
             } else if (group != null) {
@@ -296,7 +299,7 @@ public final class RaftHost {
 
     /** Returns the groups whose replica keeps a damaged state until a snapshot is offered. */
     public List<Integer> listDamagedGroups() {
-        return host.groups.values().stream()
+        return replicas.values().stream()
                 .filter(group -> group.applier.isDamaged())
                 .map(group -> group.id)
                 .toList();
@@ -309,7 +312,7 @@ public final class RaftHost {
 
     /** Returns the rows that the replica of {@code group} keeps until a source has verified its own. */
     public Optional<RetainedRows> findRetainedRows(int group) {
-        return Optional.ofNullable(host.groups.get(group))
+        return Optional.ofNullable(replicas.get(group))
                 .map(replica -> replica.applier.getRetainedIndex())
                 .filter(index -> index > 0)
                 .map(index -> new RetainedRows(new PrefixedStore(host.stateStore, getGroupPrefix(group)), index));
@@ -335,7 +338,7 @@ public final class RaftHost {
 
     /** Returns the replicas that have not yet durably caught up with enough peers since they started, or that lack a commit witness. */
     public List<WaitingReplica> getWaitingReplicas() {
-        return host.groups.values().stream()
+        return replicas.values().stream()
                 .filter(group -> !group.recovery.isComplete() || group.election.lacksWitness())
                 .map(group ->
                         group.recovery.isComplete() ? group.election.describeWait() : group.recovery.describeWait())
@@ -345,7 +348,7 @@ public final class RaftHost {
     /** Returns whether a local replica names {@code node} as its leader or a member or waits for it, or did so at an earlier call. */
     public boolean isKnownMember(int node) {
         if (!knownMembers.contains(node)
-                && (host.groups.values().stream()
+                && (replicas.values().stream()
                                 .anyMatch(group -> group.getLeader() == node
                                         || group.getMembers().contains(node))
                         || getWaitingReplicas().stream()
@@ -358,7 +361,7 @@ public final class RaftHost {
 
     /** Describes the replicas that need a snapshot. Until it is complete, each counts as an empty disk. */
     public List<RebuildStatus> describeRebuilds() {
-        return host.groups.values().stream()
+        return replicas.values().stream()
                 .filter(group -> group.snapshotReceiver.needsSnapshot())
                 .map(group -> group.snapshotReceiver.describeRebuild())
                 .toList();
@@ -366,7 +369,7 @@ public final class RaftHost {
 
     /** Describes the members of each group that this process leads, from their recent traffic. */
     public List<GroupHealth> describeLedGroups() {
-        return host.groups.values().stream()
+        return replicas.values().stream()
                 .filter(RaftGroup::isLeader)
                 .map(group ->
                         Objects.requireNonNull(group.getLeaderRole()).probes.describeMembers())
@@ -394,7 +397,7 @@ public final class RaftHost {
 
     /** Returns whether {@link #trustDisks} would end the wait of this replica of {@code group}. */
     public boolean canTrustDisk(int group) {
-        RaftGroup replica = host.groups.get(group);
+        RaftGroup replica = replicas.get(group);
         return replica != null && (replica.recovery.canTrustDisk() || replica.election.lacksWitness());
     }
 
@@ -403,16 +406,16 @@ public final class RaftHost {
         List<RaftGroup> groups = copyGroups().stream()
                 .filter(group -> group.recovery.canTrustDisk())
                 .toList();
-        if (!groups.isEmpty() && host.replacement != null) {
-            host.replacement.preventDeletion();
+        if (!groups.isEmpty() && replacement != null) {
+            replacement.preventDeletion();
         }
         groups.forEach(group -> group.recovery.trustDisk());
-        host.groups.values().forEach(group -> group.election.waiveMissingWitnesses());
+        replicas.values().forEach(group -> group.election.waiveMissingWitnesses());
     }
 
     /** Lets the replica go on without its missing peers, unless it has begun another recovery since it was permitted to. */
     public void onFormationPermit(FormationPermit permit) {
-        RaftGroup group = host.groups.get(permit.getShard());
+        RaftGroup group = replicas.get(permit.getShard());
         if (group != null && group.recovery.getRequestId() == permit.getRequestId() && group.recovery.canTrustDisk()) {
             group.recovery.trustDisk();
         }
@@ -439,7 +442,7 @@ public final class RaftHost {
 
     /** Returns the number of groups that this process leads. */
     public int getLeaderCount() {
-        return (int) host.groups.values().stream()
+        return (int) replicas.values().stream()
                 .filter(group -> group.getLeaderRole() != null)
                 .count();
     }
@@ -483,7 +486,7 @@ public final class RaftHost {
     private void onRemovalDurable(int group) {
         unsyncedRemovals.remove(Integer.valueOf(group));
         if (!unsyncedRemovals.contains(group)
-                && (!hasGroup(group) || host.groups.get(group).applier.getAppliedIndex() == 0)) {
+                && (!hasGroup(group) || replicas.get(group).applier.getAppliedIndex() == 0)) {
             host.stateStore.delete(StorageFormat.getCheckpointKey(group));
         }
         if (unsyncedRemovals.isEmpty()) {
@@ -502,19 +505,23 @@ public final class RaftHost {
         if (!unsyncedRemovals.contains(group)) {
             StorageFormat.deleteGroup(host.stateStore, group);
         }
-        RaftGroup replica =
-                new RaftGroup(group, host, RaftHardState.getDefaultInstance(), RaftCheckpoint.getDefaultInstance());
-        host.groups.put(group, replica);
+        RaftGroup replica = new RaftGroup(
+                group,
+                host,
+                replicas.values(),
+                RaftHardState.getDefaultInstance(),
+                RaftCheckpoint.getDefaultInstance());
+        replicas.put(group, replica);
         return replica;
     }
 
     private @Nullable Leader findLeaderRole(int group) {
-        RaftGroup replica = host.groups.get(group);
+        RaftGroup replica = replicas.get(group);
         return replica != null && replica.isLeader() ? replica.getLeaderRole() : null;
     }
 
     private List<RaftGroup> copyGroups() {
-        return List.copyOf(host.groups.values());
+        return List.copyOf(replicas.values());
     }
 
     private void runTick() {
@@ -523,7 +530,7 @@ public final class RaftHost {
             host.hitProbe(RaftProbe.OWN_PAUSE_DETECTED);
         }
         host.scheduler.schedule(intervalMs, this::runTick);
-        boolean heartbeatDue = tickCount++ % TICKS_PER_HEARTBEAT == 0;
+        boolean heartbeatDue = tickCount++ % HostContext.TICKS_PER_HEARTBEAT == 0;
         host.peers.onTick(heartbeatDue);
         host.turns.tickActiveGroups();
         host.flusher.onTick();

@@ -4,6 +4,7 @@ import io.shardfence.protocol.Branches;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.wire.RaftAppliedState;
 import io.shardfence.protocol.wire.RaftBranch;
+import io.shardfence.protocol.wire.RaftLeadership;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -21,6 +22,12 @@ public final class BranchHistory {
                 .toList();
         return !Branches.mayContainAll(branches, committed.getBranchesList())
                 || !Branches.mayContainAll(committed.getBranchesList(), earlierBranches);
+    }
+
+    /** Returns whether {@code committed} is an entry that the log of {@code leadership} lacks, as far as that shows. */
+    public static boolean contradicts(RaftLeadership leadership, long leadershipId, RaftAppliedState committed) {
+        return (committed.getIndex() >= leadership.getFirstIndex() && committed.getTerm() != leadershipId)
+                || contradicts(leadership.getBranchesList(), committed);
     }
 
     /** Returns the newest branches up to {@code index}, which must be at least the applied index. */

@@ -6,7 +6,6 @@ import io.shardfence.protocol.env.LogStore;
 import io.shardfence.protocol.wire.RaftAppliedState;
 import io.shardfence.protocol.wire.RaftMembership;
 import io.shardfence.raft.RaftProbe;
-import io.shardfence.raft.context.HostContext;
 import org.jspecify.annotations.Nullable;
 
 /** One group's log. It holds the entries after {@code baseIndex}, and knows the term of that index too. Every
@@ -16,7 +15,7 @@ public final class RaftLog {
     public final BranchHistory branches = new BranchHistory();
 
     private final int groupId;
-    private final HostContext host;
+    private final LogHost host;
     private final TermRuns terms = new TermRuns();
     private final EntryCache cache;
     private long baseIndex;
@@ -26,10 +25,10 @@ public final class RaftLog {
     /** Counts removals of a suffix, after which a sync that began earlier proves nothing about the present entries. */
     private long truncationCount;
 
-    public RaftLog(int groupId, HostContext host) {
+    public RaftLog(int groupId, LogHost host) {
         this.groupId = groupId;
         this.host = host;
-        cache = new EntryCache(host.cacheBudget);
+        cache = new EntryCache(host.getCacheBudget());
         terms.reset(0, 0);
     }
 
@@ -63,7 +62,7 @@ public final class RaftLog {
             long index = firstIndex + position;
             terms.append(index, storedTerms[position]);
             if (index > applied.getIndex() && Payloads.isMembership(stored.tags()[position])) {
-                addMembership(host.logStore.read(groupId, index));
+                addMembership(host.getLogStore().read(groupId, index));
             } else if (index > applied.getIndex() && Payloads.isBranchStart(stored.tags()[position])) {
                 branches.add(index, storedTerms[position]);
             } else if (index > applied.getIndex() && Payloads.isBranchConfirmation(stored.tags()[position])) {
@@ -73,7 +72,7 @@ public final class RaftLog {
         lastIndex = firstIndex + storedTerms.length - 1;
         durableIndex = lastIndex;
         cache.reset(lastIndex + 1);
-        unappliedBytes = host.logStore.getPayloadByteCount(groupId, applied.getIndex() + 1, lastIndex + 1);
+        unappliedBytes = host.getLogStore().getPayloadByteCount(groupId, applied.getIndex() + 1, lastIndex + 1);
         return confirmedIndex;
     }
 
@@ -128,12 +127,12 @@ public final class RaftLog {
         return Math.min(Math.min(maxIndex, lastIndex), terms.findLastIndex(term));
     }
 
-    long getTruncationCount() {
+    public long getTruncationCount() {
         return truncationCount;
     }
 
     @Nullable
-    ByteString findCachedPayload(long index) {
+    public ByteString findCachedPayload(long index) {
         return cache.contains(index) ? cache.get(index) : null;
     }
 
@@ -142,8 +141,8 @@ public final class RaftLog {
         if (index <= lastIndex) {
             removeAfter(index - 1);
         }
-        host.logStore.append(groupId, index, term, payload);
-        host.appendedBytes += Payloads.getCostBytes(payload);
+        host.getLogStore().append(groupId, index, term, payload);
+        host.recordAppend(Payloads.getCostBytes(payload));
         lastIndex = index;
         terms.append(index, term);
         cache.append(payload);
@@ -172,7 +171,7 @@ public final class RaftLog {
 
     /** Counts the entries from {@code firstIndex} through {@code index} as applied, because a snapshot includes them. */
     public void skipEntries(long firstIndex, long index) {
-        unappliedBytes -= host.logStore.getPayloadByteCount(groupId, firstIndex, index + 1);
+        unappliedBytes -= host.getLogStore().getPayloadByteCount(groupId, firstIndex, index + 1);
         cache.releaseThrough(index);
         memberships.removeSuperseded(index);
     }
@@ -187,7 +186,7 @@ public final class RaftLog {
             baseIndex = index;
             terms.removeBefore(index);
             cache.releaseThrough(index);
-            host.logStore.compact(groupId, index + 1);
+            host.getLogStore().compact(groupId, index + 1);
         }
     }
 
@@ -202,23 +201,23 @@ public final class RaftLog {
         cache.reset(baseIndex + 1);
         memberships.reset(applied.getMembership());
         branches.reset(applied.getBranchesList());
-        host.peers.invalidateMembers();
+        host.invalidateMembers();
     }
 
     /** Empties the stored log, once the base index is flushed. */
     public void resetStore() {
-        host.logStore.reset(groupId, baseIndex + 1);
+        host.getLogStore().reset(groupId, baseIndex + 1);
         durableIndex = baseIndex;
     }
 
     private void addMembership(ByteString payload) {
         memberships.add(Protos.parse(RaftMembership.parser(), Payloads.getBody(payload)));
-        host.peers.invalidateMembers();
+        host.invalidateMembers();
     }
 
     private void removeAfter(long index) {
         host.hitProbe(RaftProbe.LOG_TRUNCATED);
-        unappliedBytes -= host.logStore.getPayloadByteCount(groupId, index + 1, lastIndex + 1);
+        unappliedBytes -= host.getLogStore().getPayloadByteCount(groupId, index + 1, lastIndex + 1);
         lastIndex = index;
         durableIndex = Math.min(durableIndex, index);
         truncationCount++;
@@ -226,6 +225,6 @@ public final class RaftLog {
         cache.removeAfter(index);
         memberships.removeAfter(index);
         branches.removeAfter(index);
-        host.peers.invalidateMembers();
+        host.invalidateMembers();
     }
 }

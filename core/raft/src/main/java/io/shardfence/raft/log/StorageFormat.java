@@ -46,6 +46,12 @@ public final class StorageFormat {
         return getGroupPrefix(group + 1);
     }
 
+    /** Returns a range that encloses the keys of {@code group}'s state machine, none of which is empty. */
+    public static KeyRange getGroupRange(int group) {
+        byte[] prefix = getGroupPrefix(group);
+        return new KeyRange(KeyRange.createClosed(prefix, prefix).end(), getGroupEnd(group));
+    }
+
     public static void deleteRows(StateStore store, int group) {
         store.deleteRange(getGroupPrefix(group), getGroupEnd(group));
     }

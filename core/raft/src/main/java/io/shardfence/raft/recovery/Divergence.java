@@ -3,13 +3,11 @@ package io.shardfence.raft.recovery;
 import io.shardfence.protocol.Branches;
 import io.shardfence.protocol.wire.RaftAppliedState;
 import io.shardfence.protocol.wire.RaftBranch;
-import io.shardfence.protocol.wire.RaftLeadership;
 import io.shardfence.raft.RaftProbe;
 import io.shardfence.raft.context.HostContext;
-import io.shardfence.raft.host.RaftGroup;
-import io.shardfence.raft.host.RaftHost;
-import io.shardfence.raft.log.BranchHistory;
 import io.shardfence.raft.log.LeadershipIds;
+import io.shardfence.raft.log.StorageFormat;
+import io.shardfence.raft.replication.DivergenceCheck;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -26,10 +24,10 @@ import org.slf4j.LoggerFactory;
  * that branch to be committed. No replica supports a log that lacks its committed branches. A replica whose committed
  * entries the leader lacks is rebuilt, once that leader has committed a new entry without it. See journal/decisions/diverged-logs.md.
  */
-public final class Divergence {
+public final class Divergence implements DivergenceCheck {
     private static final Logger LOG = LoggerFactory.getLogger(Divergence.class);
 
-    private final RaftGroup group;
+    private final RecoveryGroup group;
     private final HostContext host;
     /** The term of each peer's first message since this start, which no entry on that peer's disk exceeded. */
     private final Map<Integer, Long> firstTerms = new TreeMap<>();
@@ -38,15 +36,9 @@ public final class Divergence {
     private long votedLeadershipId;
     private boolean hasOwnBranch;
 
-    public Divergence(RaftGroup group, HostContext host) {
+    public Divergence(RecoveryGroup group, HostContext host) {
         this.group = group;
         this.host = host;
-    }
-
-    /** Returns whether {@code committed} is an entry that the log of {@code leadership} lacks, as far as that shows. */
-    public static boolean contradicts(RaftLeadership leadership, long leadershipId, RaftAppliedState committed) {
-        return (committed.getIndex() >= leadership.getFirstIndex() && committed.getTerm() != leadershipId)
-                || BranchHistory.contradicts(leadership.getBranchesList(), committed);
     }
 
     public void recordTerm(int peer, long term) {
@@ -79,13 +71,10 @@ public final class Divergence {
     /** Returns whether {@code branches} shows that its log holds every branch that this replica has committed. */
     public boolean isSameHistory(List<RaftBranch> branches) {
         return Branches.containsAll(branches, getCommittedBranches())
-                || group.log.branches.sharesBranchAfter(group.state.commitIndex, branches);
+                || group.getLog().branches.sharesBranchAfter(group.getHardState().commitIndex, branches);
     }
 
-    /**
-     * Returns whether {@code branches} begins after every branch that this replica has committed. Its log may then continue this
-     * one or be of a lost history, so the replica neither supports nor ignores it. See journal/bugs/history-3.md.
-     */
+    @Override
     public boolean isUndecidable(List<RaftBranch> branches) {
         return Branches.isUndecidable(branches, getCommittedBranches()) && !isSameHistory(branches);
     }
@@ -96,14 +85,15 @@ public final class Divergence {
     }
 
     private List<RaftBranch> getCommittedBranches() {
-        return group.log.branches.getThrough(group.state.commitIndex);
+        return group.getLog().branches.getThrough(group.getHardState().commitIndex);
     }
 
-    /** Returns whether a leader has shown that this replica's history has lost. It then only waits for a snapshot. */
+    @Override
     public boolean isConfirmed() {
         return rebuildFloor != null;
     }
 
+    @Override
     public void confirm(RaftAppliedState floor) {
         if (rebuildFloor == null) {
             LOG.warn(
@@ -111,25 +101,26 @@ public final class Divergence {
                             + " --trust-disks, or is too many branches behind to rule that out, and will be rebuilt:"
                             + " commit_index={} leader={} term={}",
                     host.nodeId,
-                    group.id,
-                    group.state.commitIndex,
+                    group.getId(),
+                    group.getHardState().commitIndex,
                     group.getLeader(),
                     group.getTerm());
             host.hitProbe(RaftProbe.DIVERGED_LOG_REPLACED);
             rebuildFloor = floor;
             archiveState();
-            group.snapshotSender.closeAll();
+            group.closeOutgoingSnapshots();
             group.requestFlush();
         }
     }
 
     /** The state may hold the only copy of writes that were acknowledged before the rollback. */
     private void archiveState() {
-        if (group.applier.hasState()) {
+        if (group.getApplier().hasState()) {
             host.flusher.commitBatch();
             host.stateStore.archiveRange(
-                    RaftHost.getGroupRange(group.id),
-                    group.id + "-" + Long.toHexString(group.getAppliedLeadershipId()) + "-" + group.getAppliedIndex());
+                    StorageFormat.getGroupRange(group.getId()),
+                    group.getId() + "-" + Long.toHexString(group.getAppliedLeadershipId()) + "-"
+                            + group.getAppliedIndex());
         }
     }
 
@@ -140,33 +131,33 @@ public final class Divergence {
 
     /** Returns false if the snapshot at {@code offered} may belong to a history that has lost. */
     public boolean acceptsSnapshot(RaftAppliedState offered) {
-        if (group.follower.contradictsLeader(offered)) {
+        if (group.getFollower().contradictsLeader(offered)) {
             return false;
         } else if (rebuildFloor != null) {
             return LeadershipIds.canFollow(offered.getTerm(), rebuildFloor.getTerm())
                     && Branches.mayContainAll(offered.getBranchesList(), rebuildFloor.getBranchesList());
         }
         // A source whose state is before the term of this log's end passes that term as it applies.
-        long lastTerm = LeadershipIds.getTerm(group.log.getLastPosition().term());
+        long lastTerm = LeadershipIds.getTerm(group.getLog().getLastPosition().term());
         // A log that matches the leader's shows what the branches cannot.
         boolean continuesLog = isUndecidable(offered.getBranchesList())
-                ? group.follower.hasReceived(group.state.commitIndex)
+                ? group.getFollower().hasReceived(group.getHardState().commitIndex)
                 : isSameHistory(offered.getBranchesList());
-        return group.log.contains(offered.getIndex(), offered.getTerm())
-                || (offered.getIndex() > group.state.commitIndex
+        return group.getLog().contains(offered.getIndex(), offered.getTerm())
+                || (offered.getIndex() > group.getHardState().commitIndex
                         && continuesLog
                         && LeadershipIds.getTerm(offered.getTerm()) >= lastTerm);
     }
 
-    /** Forgets the indexes of the lost history, because the state was discarded for the snapshot at {@code index}. */
+    @Override
     public void onStateDiscarded(long index) {
         if (rebuildFloor != null) {
             rebuildFloor = null;
             hasOwnBranch = false;
-            group.state.commitIndex = index;
-            group.retention.resetFlushedIndex();
-            group.follower.reset();
-            group.recovery.onLogReplaced(index);
+            group.getHardState().commitIndex = index;
+            group.getRetention().resetFlushedIndex();
+            group.getFollower().reset();
+            group.getRecovery().onLogReplaced(index);
         }
     }
 }

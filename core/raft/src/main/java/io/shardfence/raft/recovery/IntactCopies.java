@@ -2,7 +2,6 @@ package io.shardfence.raft.recovery;
 
 import io.shardfence.protocol.wire.RaftAppliedState;
 import io.shardfence.raft.context.HostContext;
-import io.shardfence.raft.host.RaftGroup;
 import io.shardfence.raft.log.LogPosition;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +21,7 @@ public final class IntactCopies {
 
     static final long OFFER_LIFETIME_MS = 3 * RENEWAL_INTERVAL_MS;
 
-    private final RaftGroup group;
+    private final RecoveryGroup group;
     private final HostContext host;
     private final Map<Integer, Offer> offers = new TreeMap<>();
 
@@ -30,7 +29,7 @@ public final class IntactCopies {
 
     private record Offer(long incarnation, long timeMs, LogPosition position) {}
 
-    public IntactCopies(RaftGroup group, HostContext host) {
+    public IntactCopies(RecoveryGroup group, HostContext host) {
         this.group = group;
         this.host = host;
     }
@@ -50,7 +49,7 @@ public final class IntactCopies {
     /** A damaged replica that is behind the leader's log cannot advance its own, whose voters may have left the group. */
     public List<Integer> getVoters() {
         LogPosition offered = new LogPosition(latestOfferedState.getTerm(), latestOfferedState.getIndex());
-        return group.log.getLastPosition().isAtLeast(offered)
+        return group.getLog().getLastPosition().isAtLeast(offered)
                 ? group.getVoters()
                 : latestOfferedState.getMembership().getVotersList();
     }
@@ -77,11 +76,12 @@ public final class IntactCopies {
     public boolean hasAnyCopy() {
         return offers.entrySet().stream()
                         .anyMatch(offer -> hasCopyOn(offer.getKey())
-                                && group.recovery.supersedesKeptLog(
-                                        offer.getValue().position()))
-                || (group.recovery.hasAppliedRecoveredLog()
-                        && !group.snapshotReceiver.needsSnapshot()
-                        && group.applier.getAppliedIndex() >= group.keptCommits.getOwnIndex());
+                                && group.getRecovery()
+                                        .supersedesKeptLog(offer.getValue().position()))
+                || (group.getRecovery().hasAppliedRecoveredLog()
+                        && !group.getSnapshotReceiver().needsSnapshot()
+                        && group.getApplier().getAppliedIndex()
+                                >= group.getKeptCommits().getOwnIndex());
     }
 
     /** A damaged replica makes no offer, so this holds for at most one replica of a group at a time. */

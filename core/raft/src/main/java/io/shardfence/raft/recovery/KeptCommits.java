@@ -5,6 +5,7 @@ import io.shardfence.protocol.wire.RaftRecoveryReply;
 import io.shardfence.protocol.wire.RaftRecoveryRequest;
 import io.shardfence.protocol.wire.WaitingReplica;
 import io.shardfence.raft.context.HostContext;
+import io.shardfence.raft.context.KeptStores;
 import io.shardfence.raft.log.LeadershipIds;
 import io.shardfence.raft.log.LogPosition;
 import java.util.List;
@@ -41,7 +42,7 @@ public final class KeptCommits {
 
     /** Returns whether a log that ends at {@code position} is at least as up to date as the kept log can have been. */
     boolean reachesOwnEnd(LogPosition position) {
-        return host.replacement == null || position.isAtLeast(host.replacement.getKeptEnd(group));
+        return host.keptStores == null || position.isAtLeast(host.keptStores.getKeptEnd(group));
     }
 
     void addOwnCommit(RaftRecoveryRequest.Builder request) {
@@ -68,8 +69,8 @@ public final class KeptCommits {
     }
 
     void onReply(RaftRecoveryReply reply) {
-        if (host.replacement != null && (reply.getOverrodeReceiver() || lacksOwnCommit(reply.getCommitted()))) {
-            host.replacement.abandonCommit(group);
+        if (host.keptStores != null && (reply.getOverrodeReceiver() || lacksOwnCommit(reply.getCommitted()))) {
+            host.keptStores.abandonCommit(group);
         }
     }
 
@@ -103,8 +104,8 @@ public final class KeptCommits {
     }
 
     private RaftAppliedState getOwnCommit() {
-        StoreReplacement replacement = host.replacement;
-        return replacement == null ? RaftAppliedState.getDefaultInstance() : replacement.getKeptCommit(group);
+        KeptStores keptStores = host.keptStores;
+        return keptStores == null ? RaftAppliedState.getDefaultInstance() : keptStores.getKeptCommit(group);
     }
 
     private static boolean reachesCommit(LogPosition position, RaftAppliedState commit) {

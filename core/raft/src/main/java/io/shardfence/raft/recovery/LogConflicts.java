@@ -4,7 +4,6 @@ import io.shardfence.protocol.wire.RaftAppliedState;
 import io.shardfence.protocol.wire.RaftRecoveryReply;
 import io.shardfence.protocol.wire.RaftRecoveryRequest;
 import io.shardfence.raft.context.HostContext;
-import io.shardfence.raft.host.RaftGroup;
 import io.shardfence.raft.log.BranchHistory;
 import io.shardfence.raft.log.LeadershipIds;
 import io.shardfence.raft.log.LogPosition;
@@ -18,11 +17,11 @@ import java.util.Map;
  * of disks. See journal/bugs/volumes-3.md.
  */
 public final class LogConflicts {
-    private final RaftGroup group;
+    private final RecoveryGroup group;
     private final HostContext host;
     private boolean hasServed;
 
-    public LogConflicts(RaftGroup group, HostContext host) {
+    public LogConflicts(RecoveryGroup group, HostContext host) {
         this.group = group;
         this.host = host;
     }
@@ -30,8 +29,8 @@ public final class LogConflicts {
     /** A restore of volumes restarts every process, so an entry that a serving leader commits now is of the history after it. */
     public void onCommit(long index) {
         hasServed = hasServed
-                || (LeadershipIds.getTerm(group.log.getTerm(index)) == group.getTerm()
-                        && index > group.log.branches.getLatestIndex());
+                || (LeadershipIds.getTerm(group.getLog().getTerm(index)) == group.getTerm()
+                        && index > group.getLog().branches.getLatestIndex());
     }
 
     public void onContradiction() {
@@ -40,15 +39,15 @@ public final class LogConflicts {
 
     void addEntries(RaftRecoveryRequest.Builder request) {
         request.setOwnCommit(describeOwnCommit());
-        if (!group.applier.hasState()) {
-            LogPosition base = group.log.getBasePosition();
+        if (!group.getApplier().hasState()) {
+            LogPosition base = group.getLog().getBasePosition();
             request.getLogBaseBuilder().setIndex(base.index()).setTerm(base.term());
         }
     }
 
     void addComparison(RaftRecoveryRequest request, RaftRecoveryReply.Builder reply) {
         reply.setOwnCommit(describeOwnCommit()).setHasServed(hasServed);
-        if (group.state.initialized && lacksCommit(request.getOwnCommit())) {
+        if (group.getHardState().initialized && lacksCommit(request.getOwnCommit())) {
             reply.setLackedCommit(request.getOwnCommit());
         }
         if (lacksEntry(request.getLogBase())) {
@@ -66,7 +65,7 @@ public final class LogConflicts {
 
     /** Returns whether this replica has no state, and none of {@code answers} shows a log that could produce one for it. */
     boolean lacksSource(Collection<RaftRecoveryReply> answers) {
-        return !group.applier.hasState()
+        return !group.getApplier().hasState()
                 && answers.stream().allMatch(answer -> answer.hasLackedBase() && isInOwnLog(answer.getLackedBase()));
     }
 
@@ -86,31 +85,32 @@ public final class LogConflicts {
     private boolean hasWon(RaftRecoveryReply answer) {
         return answer.getHasServed()
                 && isDiverged(answer)
-                && group.divergence.mayBeSameHistory(answer.getBranchesList());
+                && group.getDivergence().mayBeSameHistory(answer.getBranchesList());
     }
 
     private boolean isDiverged(RaftRecoveryReply answer) {
-        return Recovery.getPosition(answer).isAtLeast(group.log.getLastPosition())
+        return Recovery.getPosition(answer).isAtLeast(group.getLog().getLastPosition())
                 ? (answer.hasLackedCommit() && isInOwnLog(answer.getLackedCommit()))
-                        || group.divergence.isUndecidable(answer.getBranchesList())
+                        || group.getDivergence().isUndecidable(answer.getBranchesList())
                 : lacksCommit(answer.getOwnCommit());
     }
 
     /** An answer may be about a log that a snapshot has replaced since. */
     private boolean isInOwnLog(RaftAppliedState entry) {
-        return group.log.contains(entry.getIndex(), entry.getTerm());
+        return group.getLog().contains(entry.getIndex(), entry.getTerm());
     }
 
     private boolean lacksEntry(RaftAppliedState entry) {
-        return entry.getIndex() >= group.log.getBaseIndex() && !isInOwnLog(entry);
+        return entry.getIndex() >= group.getLog().getBaseIndex() && !isInOwnLog(entry);
     }
 
     private boolean lacksCommit(RaftAppliedState committed) {
-        return lacksEntry(committed) || BranchHistory.contradicts(group.log.branches.getLatest(), committed);
+        return lacksEntry(committed)
+                || BranchHistory.contradicts(group.getLog().branches.getLatest(), committed);
     }
 
     private RaftAppliedState describeOwnCommit() {
-        return group.log.describeEntry(group.state.commitIndex).toBuilder()
+        return group.getLog().describeEntry(group.getHardState().commitIndex).toBuilder()
                 .clearMembership()
                 .build();
     }

@@ -16,12 +16,12 @@ import io.shardfence.raft.DiskTrust;
 import io.shardfence.raft.Quorums;
 import io.shardfence.raft.RaftProbe;
 import io.shardfence.raft.context.HostContext;
-import io.shardfence.raft.host.RaftGroup;
 import io.shardfence.raft.log.HardState;
 import io.shardfence.raft.log.LeadershipIds;
 import io.shardfence.raft.log.LogPosition;
 import io.shardfence.raft.log.MembershipHistory;
 import io.shardfence.raft.replication.Leader;
+import io.shardfence.raft.replication.RecoveryProgress;
 import io.shardfence.raft.replication.WitnessQuorum;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -44,7 +44,7 @@ import org.slf4j.LoggerFactory;
  * <p>Two proofs let it go on beside a dead voter: a {@code Revocation} in an answer, and its own {@link ShutdownTokens token}.
  * So do the {@link WitnessAnswers answers} of both commit witnesses.
  */
-public final class Recovery {
+public final class Recovery implements RecoveryProgress {
     private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
     private static final long RETRY_MS = 100;
     private static final int MAX_RETRY_EXPONENT = 3;
@@ -52,7 +52,7 @@ public final class Recovery {
     /** A recovering peer repeats its request more often than this. */
     private static final long MAX_REQUEST_AGE_MS = 3 * (RETRY_MS << MAX_RETRY_EXPONENT);
 
-    private final RaftGroup group;
+    private final RecoveryGroup group;
     private final HostContext host;
     private final Map<Integer, RaftRecoveryReply> answers = new TreeMap<>();
     private final WitnessAnswers witnessAnswers;
@@ -88,16 +88,16 @@ public final class Recovery {
     private int retryCount;
     private long nextRetryMs;
 
-    public Recovery(RaftGroup group, HostContext host) {
+    public Recovery(RecoveryGroup group, HostContext host) {
         this.group = group;
         this.host = host;
         witnessAnswers = new WitnessAnswers(host);
-        storedToken = group.state.shutdownToken;
+        storedToken = group.getHardState().shutdownToken;
     }
 
     public void start() {
         host.tokens.addStoredToken(storedToken);
-        if (storedToken == 0 || !group.state.initialized || diskTrust != DiskTrust.UNPROVED) {
+        if (storedToken == 0 || !group.getHardState().initialized || diskTrust != DiskTrust.UNPROVED) {
             startNewIncarnation();
             return;
         }
@@ -108,7 +108,7 @@ public final class Recovery {
     }
 
     public void setDiskTrust(DiskTrust trust) {
-        if (!isComplete() && group.state.initialized) {
+        if (!isComplete() && group.getHardState().initialized) {
             diskTrust = trust;
         }
     }
@@ -118,7 +118,7 @@ public final class Recovery {
         answers.clear();
 
         retryCount = 0;
-        group.election.closeBallots();
+        group.closeBallots();
         if (group.getLeaderRole() != null) {
             group.forgetLeader();
         }
@@ -130,10 +130,11 @@ public final class Recovery {
     private void createIncarnation() {
         phase = Phase.ASKING;
         witnessAnswers.clear();
-        group.state.shutdownToken = 0;
-        group.state.incarnations.createIncarnation(
-                host.nodeId, host.environment.random().nextInt());
-        requestId = group.state.incarnations.get(host.nodeId);
+        group.getHardState().shutdownToken = 0;
+        group.getHardState()
+                .incarnations
+                .createIncarnation(host.nodeId, host.environment.random().nextInt());
+        requestId = group.getHardState().incarnations.get(host.nodeId);
         group.saveState();
     }
 
@@ -144,10 +145,10 @@ public final class Recovery {
      */
     public void saveShutdownToken(long token) {
         if ((isComplete() || (isResuming() && hasGrantedToken()))
-                && !group.snapshotReceiver.isReplacingLog()
-                && !group.divergence.isConfirmed()
-                && group.getVoters().stream().noneMatch(group.state.incarnations::isRevoked)) {
-            group.state.shutdownToken = token;
+                && !group.getSnapshotReceiver().isReplacingLog()
+                && !group.getDivergence().isConfirmed()
+                && group.getVoters().stream().noneMatch(group.getHardState().incarnations::isRevoked)) {
+            group.getHardState().shutdownToken = token;
             group.saveState();
             if (CoordinatorTokens.isCoordinatorToken(token)) {
                 // The peers must still revoke it: a shard may need their grant before it could cancel this token.
@@ -170,22 +171,26 @@ public final class Recovery {
         return phase == Phase.RESUMING;
     }
 
+    @Override
     public boolean isComplete() {
         return phase == Phase.COMPLETE;
     }
 
-    /** Until then the replica may lack table files that its recovered entries name. */
+    @Override
     public boolean hasAppliedRecoveredLog() {
-        return isComplete() && group.applier.getAppliedIndex() >= Math.min(recoveredIndex, group.log.getLastIndex());
+        return isComplete()
+                && group.getApplier().getAppliedIndex()
+                        >= Math.min(recoveredIndex, group.getLog().getLastIndex());
     }
 
+    @Override
     public boolean hasEnoughAnswers() {
         return phase == Phase.CATCHING_UP || isComplete();
     }
 
     /** Returns whether the state at {@code applied} has every committed entry of the kept log. */
     boolean supersedesKeptLog(LogPosition applied) {
-        return group.keptCommits.reachesOwnEnd(applied)
+        return group.getKeptCommits().reachesOwnEnd(applied)
                 || (hasEnoughAnswers() && applied.isAtLeast(getPosition(floor)));
     }
 
@@ -196,7 +201,7 @@ public final class Recovery {
     /** Returns the voters and witnesses that have not answered, or else the peers that hold the entries that this replica lacks. */
     public List<Integer> getMissingNodes() {
         if (hasEnoughAnswers()) {
-            LogPosition ownPosition = group.log.getLastPosition();
+            LogPosition ownPosition = group.getLog().getLastPosition();
             return answers.entrySet().stream()
                     .filter(answer -> !ownPosition.isAtLeast(getPosition(answer.getValue())))
                     .map(Map.Entry::getKey)
@@ -218,7 +223,7 @@ public final class Recovery {
     /** Collects the evidence from which an operator is told why this replica waits. */
     public WaitingReplica describeWait() {
         WaitingReplica.Builder waiting = WaitingReplica.newBuilder()
-                .setGroup(group.id)
+                .setGroup(group.getId())
                 .setRequestId(requestId)
                 .setOutdatedDisk(diskTrust == DiskTrust.OUTDATED && !hasEnoughAnswers())
                 .addAllMissingNodes(getMissingNodes())
@@ -245,14 +250,14 @@ public final class Recovery {
         if (group.getLeader() == 0 && waiting.getMissingNodesCount() == 0) {
             // The replica cannot use these answers.
             answers.entrySet().stream()
-                    .filter(answer ->
-                            group.divergence.isUndecidable(answer.getValue().getBranchesList()))
+                    .filter(answer -> group.getDivergence()
+                            .isUndecidable(answer.getValue().getBranchesList()))
                     .forEach(answer -> waiting.addMissingNodes(answer.getKey()));
         }
-        waiting.addAllDivergedNodes(group.conflicts.listDivergedNodes(answers))
+        waiting.addAllDivergedNodes(group.getConflicts().listDivergedNodes(answers))
                 .setLacksSource(lacksSource() && !answers.isEmpty())
                 .setBlockedByKeptLog(isBlockedByKeptLog && !hasEnoughAnswers())
-                .setRebuildSource(group.conflicts.findRebuildSource(answers));
+                .setRebuildSource(group.getConflicts().findRebuildSource(answers));
         describeKeptStores(waiting);
         if (!hasEnoughAnswers()) {
             RaftRecoveryReply best = findBest(answers.values());
@@ -268,33 +273,35 @@ public final class Recovery {
      * call committed.
      */
     public boolean canTrustDisk() {
-        boolean yields = group.conflicts.findRebuildSource(answers) != 0;
+        boolean yields = group.getConflicts().findRebuildSource(answers) != 0;
         return !isComplete()
                 && (yields
                         || !(lacksSource()
-                                || group.divergence.isUndecidable(
-                                        findBestLiveAnswer().getBranchesList())))
+                                || group.getDivergence()
+                                        .isUndecidable(findBestLiveAnswer().getBranchesList())))
                 && findBestLiveAnswer().getMembershipsCount() > 0
-                && hasLiveQuorumWithout(yields ? List.of() : group.conflicts.listDivergedNodes(answers))
+                && hasLiveQuorumWithout(
+                        yields ? List.of() : group.getConflicts().listDivergedNodes(answers))
                 && describeKeptStores(WaitingReplica.newBuilder()).getUnreachedCommitIndex() == 0;
     }
 
     /** Treats the answers of the live peers as enough. It requires {@link #canTrustDisk}. */
     public void trustDisk() {
-        RaftRecoveryReply source = answers.get(group.conflicts.findRebuildSource(answers));
+        RaftRecoveryReply source = answers.get(group.getConflicts().findRebuildSource(answers));
         if (source != null) {
             if (isResuming()) {
                 createIncarnation();
             }
             isTrustDeferred = true;
-            group.divergence.confirm(source.getOwnCommit());
+            group.getDivergence().confirm(source.getOwnCommit());
             return;
         }
         answers.keySet().removeIf(node -> !host.peers.isAlive(node));
         RaftRecoveryReply best = findBest(answers.values());
-        LOG.warn("node {} trusts its disk for group {} without nodes {}", host.nodeId, group.id, getMissingNodes());
-        group.keptCommits.recordOverride(getMissingNodes());
-        group.witnessQuorum.waiveWitnesses(witnessAnswers.listMissingWitnesses(best.getMembershipsList()));
+        LOG.warn(
+                "node {} trusts its disk for group {} without nodes {}", host.nodeId, group.getId(), getMissingNodes());
+        group.getKeptCommits().recordOverride(getMissingNodes());
+        group.getWitnessQuorum().waiveWitnesses(witnessAnswers.listMissingWitnesses(best.getMembershipsList()));
         reportedCommit = RaftAppliedState.getDefaultInstance();
         if (isResuming()) {
             createIncarnation();
@@ -306,25 +313,27 @@ public final class Recovery {
         // A node that only may have become a voter is no part of the quorum that the logs require.
         Set<Integer> voters = getLoggedVoters();
         return Quorums.hasQuorum(
-                voters.isEmpty() ? group.state.contacts : List.copyOf(voters),
+                voters.isEmpty() ? group.getHardState().contacts : List.copyOf(voters),
                 node -> (hasEmptyDisk(node) || host.peers.isAlive(node)) && !excludedNodes.contains(node));
     }
 
     /** A replica whose log cannot serve goes on waiting, so that {@code status} names it and an operator can trust it. */
     private boolean isBlockedByLog() {
-        List<Integer> divergedNodes = hasEnoughAnswers() ? List.of() : group.conflicts.listDivergedNodes(answers);
+        List<Integer> divergedNodes =
+                hasEnoughAnswers() ? List.of() : group.getConflicts().listDivergedNodes(answers);
         return lacksSource()
                 || (!divergedNodes.isEmpty()
-                        && (group.conflicts.findRebuildSource(answers) != 0 || !hasLiveQuorumWithout(divergedNodes)));
+                        && (group.getConflicts().findRebuildSource(answers) != 0
+                                || !hasLiveQuorumWithout(divergedNodes)));
     }
 
     /** Such a log must not become a floor or win an election: no replica could apply it. */
     private boolean lacksSource() {
-        return !hasEnoughAnswers() && group.conflicts.lacksSource(answers.values());
+        return !hasEnoughAnswers() && group.getConflicts().lacksSource(answers.values());
     }
 
     private WaitingReplica.Builder describeKeptStores(WaitingReplica.Builder waiting) {
-        group.keptCommits.describeStores(waiting, getPosition(findBestLiveAnswer()), this::hasEmptyDisk);
+        group.getKeptCommits().describeStores(waiting, getPosition(findBestLiveAnswer()), this::hasEmptyDisk);
         return waiting;
     }
 
@@ -336,13 +345,14 @@ public final class Recovery {
     }
 
     public void onRequest(int peer, RaftRecoveryRequest request) {
-        group.keptCommits.onRequest(peer, request);
+        group.getKeptCommits().onRequest(peer, request);
         if (request.getEmptyDisk()) {
             emptyDiskRequestTimesMs.put(peer, host.getNowMs());
         } else {
             emptyDiskRequestTimesMs.remove(peer);
         }
-        boolean isPeerResuming = request.getRequestId() != group.state.incarnations.get(peer);
+        boolean isPeerResuming =
+                request.getRequestId() != group.getHardState().incarnations.get(peer);
         Leader leader = group.getLeaderRole();
         if (leader != null && isPeerResuming) {
             // It has no new incarnation that would show its restart.
@@ -354,12 +364,12 @@ public final class Recovery {
             // A copy of this disk could still resume, and would not know the peer's new incarnation.
             return;
         }
-        if (!hasEnoughAnswers() && !answers.containsKey(peer) && group.state.initialized && retryCount > 1) {
+        if (!hasEnoughAnswers() && !answers.containsKey(peer) && group.getHardState().initialized && retryCount > 1) {
             // The peer has just come up, so the next retry need not wait for the backoff.
             nextRetryMs = Math.min(nextRetryMs, host.getNowMs() + RETRY_MS);
         }
         // An empty or outdated disk knows nothing, until its own recovery has found the log that it stands in for.
-        boolean knowsOwnLog = group.state.initialized && diskTrust != DiskTrust.OUTDATED;
+        boolean knowsOwnLog = group.getHardState().initialized && diskTrust != DiskTrust.OUTDATED;
         if ((!knowsOwnLog && !hasEnoughAnswers() && !isOutdatedAndAnswered())
                 || lacksSource()
                 || !unansweredPeers.add(peer)) {
@@ -371,11 +381,11 @@ public final class Recovery {
                 .toBuilder()
                         .setCommitted(getKnownCommit())
                         .setRequestId(request.getRequestId())
-                        .setRevocation(group.state.revocation)
-                        .setOverrodeReceiver(group.keptCommits.isOverridden(peer))
+                        .setRevocation(group.getHardState().revocation)
+                        .setOverrodeReceiver(group.getKeptCommits().isOverridden(peer))
                         .setKnowsStarts(hasEnoughAnswers() || hasGrantedToken())
                         .setDiskStatus(getDiskStatus());
-        group.conflicts.addComparison(request, reply);
+        group.getConflicts().addComparison(request, reply);
         group.saveState(() -> {
             unansweredPeers.remove(peer);
             group.send(peer, Lane.CONTROL, group.createMessageWithIncarnations().setRecoveryReply(reply));
@@ -395,7 +405,7 @@ public final class Recovery {
     public void onReply(int peer, RaftRecoveryReply reply) {
         if (!isComplete() && reply.getRequestId() == requestId) {
             answers.put(peer, reply);
-            group.keptCommits.onReply(reply);
+            group.getKeptCommits().onReply(reply);
             discardForeignCommit();
             if (isBindingCommit(reply.getCommitted())
                     && !getPosition(reportedCommit).isAtLeast(getPosition(reply.getCommitted()))) {
@@ -430,21 +440,23 @@ public final class Recovery {
     }
 
     public void onLogDurable() {
-        if (phase != Phase.CATCHING_UP || unsyncedSaveCount > 0 || !reachesFloor(group.log.getDurablePosition())) {
+        if (phase != Phase.CATCHING_UP
+                || unsyncedSaveCount > 0
+                || !reachesFloor(group.getLog().getDurablePosition())) {
             return;
         }
-        if (group.state.initialized) {
+        if (group.getHardState().initialized) {
             phase = Phase.COMPLETE;
             isTrustDeferred = false;
             diskTrust = DiskTrust.UNPROVED;
-            recoveredIndex = group.log.getLastIndex();
+            recoveredIndex = group.getLog().getLastIndex();
             answers.clear();
             witnessAnswers.clear();
             reportedCommit = RaftAppliedState.getDefaultInstance();
-            group.election.onRecovered();
-            group.follower.requestReply();
+            group.onRecovered();
+            group.getFollower().requestReply();
         } else {
-            group.state.initialized = true;
+            group.getHardState().initialized = true;
             saveState();
         }
     }
@@ -457,7 +469,9 @@ public final class Recovery {
         if (isResuming()) {
             resumeIfProved();
         }
-        if (isTrustDeferred && !group.divergence.isConfirmed() && !group.snapshotReceiver.isReplacingLog()) {
+        if (isTrustDeferred
+                && !group.getDivergence().isConfirmed()
+                && !group.getSnapshotReceiver().isReplacingLog()) {
             isTrustDeferred = false;
             if (canTrustDisk()) {
                 trustDisk();
@@ -473,19 +487,21 @@ public final class Recovery {
     /** Also asks those that have answered: a later answer is as valid, and may lower a floor that no log reaches. */
     private void askPeers() {
         Set<Integer> nodes = getKnownVoters();
-        nodes.addAll(group.state.contacts);
+        nodes.addAll(group.getHardState().contacts);
         nodes.add(group.getLeader());
         nodes.removeAll(List.of(0, host.nodeId));
-        RaftRecoveryRequest.Builder request =
-                RaftRecoveryRequest.newBuilder().setRequestId(requestId).setEmptyDisk(!group.state.initialized);
-        group.keptCommits.addOwnCommit(request);
-        group.conflicts.addEntries(request);
+        RaftRecoveryRequest.Builder request = RaftRecoveryRequest.newBuilder()
+                .setRequestId(requestId)
+                .setEmptyDisk(!group.getHardState().initialized);
+        group.getKeptCommits().addOwnCommit(request);
+        group.getConflicts().addEntries(request);
         for (int node : nodes) {
             group.send(node, Lane.CONTROL, group.createMessageWithIncarnations().setRecoveryRequest(request));
         }
-        group.witnessQuorum.sendRequest(
-                WitnessQuorum.listWitnesses(findBest(answers.values()).getMembershipsList()),
-                RaftWitnessRequest.newBuilder().setRequestId(requestId));
+        group.getWitnessQuorum()
+                .sendRequest(
+                        WitnessQuorum.listWitnesses(findBest(answers.values()).getMembershipsList()),
+                        RaftWitnessRequest.newBuilder().setRequestId(requestId));
         nextRetryMs = host.getNowMs() + (RETRY_MS << Math.min(retryCount++, MAX_RETRY_EXPONENT));
     }
 
@@ -505,7 +521,7 @@ public final class Recovery {
             }
             RaftRecoveryReply best = findBest(subset.values());
             if (reachesReportedCommit(getPosition(best))
-                    && group.keptCommits.reachesOwnCommit(getPosition(best))
+                    && group.getKeptCommits().reachesOwnCommit(getPosition(best))
                     && !isAmbiguous(best)
                     && (diskTrust == DiskTrust.RESTORED
                             || host.soleVoter.allowsRecovery(
@@ -542,7 +558,7 @@ public final class Recovery {
 
     /** Returns whether {@code best} has every committed entry of the kept log, even if a peer's disk is old. */
     private boolean coversKeptLog(Map<Integer, RaftRecoveryReply> subset, RaftRecoveryReply best) {
-        if (group.state.initialized || group.keptCommits.reachesOwnEnd(getPosition(best))) {
+        if (group.getHardState().initialized || group.getKeptCommits().reachesOwnEnd(getPosition(best))) {
             return true;
         }
         Map<Integer, RaftRecoveryReply> currentAnswers = new TreeMap<>(subset);
@@ -562,9 +578,9 @@ public final class Recovery {
 
     /** An entry of an undecidable history binds only if it shows another membership. Otherwise sufficient answers cover it. */
     private boolean isBindingCommit(RaftAppliedState committed) {
-        return group.divergence.isUndecidable(committed.getBranchesList())
-                ? !committed.getMembership().equals(group.log.memberships.getAt(group.state.commitIndex))
-                : group.divergence.isSameHistory(committed.getBranchesList());
+        return group.getDivergence().isUndecidable(committed.getBranchesList())
+                ? !committed.getMembership().equals(group.getLog().memberships.getAt(group.getHardState().commitIndex))
+                : group.getDivergence().isSameHistory(committed.getBranchesList());
     }
 
     /**
@@ -572,11 +588,11 @@ public final class Recovery {
      * disk can tell whether it has supported an undecidable one.
      */
     private boolean isAmbiguous(RaftRecoveryReply best) {
-        return group.divergence.isUndecidable(best.getBranchesList())
-                || (!group.state.initialized
+        return group.getDivergence().isUndecidable(best.getBranchesList())
+                || (!group.getHardState().initialized
                         && answers.values().stream()
                                 .map(answer -> answer.getCommitted().getBranchesList())
-                                .filter(group.divergence::mayBeSameHistory)
+                                .filter(group.getDivergence()::mayBeSameHistory)
                                 .anyMatch(committed -> !Branches.containsAll(best.getBranchesList(), committed)));
     }
 
@@ -600,10 +616,10 @@ public final class Recovery {
         }
         for (RaftRecoveryReply answer : subset.values()) {
             RaftRevocation proof = answer.getRevocation();
-            if (group.revocation.makesAnswersSufficient(proof, best.getMembershipsList(), subset.keySet())
+            if (group.getRevocation().makesAnswersSufficient(proof, best.getMembershipsList(), subset.keySet())
                     && activateProof(proof)) {
                 host.hitProbe(RaftProbe.RECOVERED_BESIDE_REVOKED_VOTER);
-                group.revocation.saveProof(proof);
+                group.getRevocation().saveProof(proof);
                 return true;
             }
         }
@@ -623,7 +639,7 @@ public final class Recovery {
      * token. One with a new incarnation is known in every quorum of this membership, and an answer would have shown it.
      */
     private void resumeIfProved() {
-        RaftMembership membership = group.log.memberships.getLatest();
+        RaftMembership membership = group.getLog().memberships.getLatest();
         RaftRecoveryReply best = findBest(answers.values());
         boolean hasLatestMembership = MembershipHistory.haveSameMembers(getLatestMembership(best), membership);
         if (getDiskStatus() == DiskStatus.DISK_STATUS_TOKEN_USED || (isResumingCoordinator() && !hasLatestMembership)) {
@@ -643,7 +659,7 @@ public final class Recovery {
                                 || answers.getOrDefault(node, RaftRecoveryReply.getDefaultInstance())
                                         .getKnowsStarts())) {
             host.hitProbe(RaftProbe.RESUMED_BY_TOKEN);
-            group.state.shutdownToken = 0;
+            group.getHardState().shutdownToken = 0;
             answers.clear();
             requestId = 0;
             reportedCommit = RaftAppliedState.getDefaultInstance();
@@ -659,13 +675,13 @@ public final class Recovery {
         }
         phase = Phase.CATCHING_UP;
         floor = best;
-        if (!group.log.getLastPosition().isAtLeast(getPosition(floor))) {
+        if (!group.getLog().getLastPosition().isAtLeast(getPosition(floor))) {
             host.hitProbe(RaftProbe.RECOVERY_BEHIND_PEERS);
         }
         // The answers have raised the term. An earlier incarnation may have voted in it.
-        group.state.votedFor = HardState.ABSTAINED;
+        group.getHardState().votedFor = HardState.ABSTAINED;
         saveState();
-        group.follower.requestReply();
+        group.getFollower().requestReply();
     }
 
     /** Saves the hard state, and holds back the end of the recovery until that is durable. */
@@ -678,7 +694,7 @@ public final class Recovery {
     private RaftRecoveryReply findBest(Collection<RaftRecoveryReply> replies) {
         RaftRecoveryReply best = describeOwnLog();
         for (RaftRecoveryReply reply : replies) {
-            if (!group.divergence.mayBeSameHistory(reply.getBranchesList())) {
+            if (!group.getDivergence().mayBeSameHistory(reply.getBranchesList())) {
                 continue;
             }
             int order = getPosition(reply).compareTo(getPosition(best));
@@ -691,12 +707,12 @@ public final class Recovery {
     }
 
     private RaftRecoveryReply describeOwnLog() {
-        LogPosition position = group.log.getLastPosition();
+        LogPosition position = group.getLog().getLastPosition();
         return RaftRecoveryReply.newBuilder()
                 .setLastIndex(position.index())
                 .setLastTerm(position.term())
-                .addAllBranches(group.log.branches.getLatest())
-                .addAllMemberships(group.log.memberships.getActive(group.state.commitIndex))
+                .addAllBranches(group.getLog().branches.getLatest())
+                .addAllMemberships(group.getLog().memberships.getActive(group.getHardState().commitIndex))
                 .build();
     }
 
@@ -727,20 +743,20 @@ public final class Recovery {
     }
 
     private RaftAppliedState getKnownCommit() {
-        RaftAppliedState ownCommit = group.log.describeEntry(group.state.commitIndex);
+        RaftAppliedState ownCommit = group.getLog().describeEntry(group.getHardState().commitIndex);
         return reachesReportedCommit(getPosition(ownCommit)) ? ownCommit : reportedCommit;
     }
 
     private boolean hasEmptyDisk(int node) {
         Long requestTimeMs = emptyDiskRequestTimesMs.get(node);
         return node == host.nodeId
-                ? !group.state.initialized
+                ? !group.getHardState().initialized
                 : requestTimeMs != null && host.getNowMs() - requestTimeMs <= MAX_REQUEST_AGE_MS;
     }
 
     private Set<Integer> getPresumedVoters() {
         Set<Integer> voters = getKnownVoters();
-        return voters.isEmpty() ? new TreeSet<>(group.state.contacts) : voters;
+        return voters.isEmpty() ? new TreeSet<>(group.getHardState().contacts) : voters;
     }
 
     private Set<Integer> getKnownVoters() {

@@ -8,10 +8,11 @@ import io.shardfence.protocol.wire.RaftAppliedState;
 import io.shardfence.protocol.wire.RaftCheckpoint;
 import io.shardfence.protocol.wire.RaftHardState;
 import io.shardfence.raft.context.HostContext;
-import io.shardfence.raft.host.RaftGroup;
+import io.shardfence.raft.context.KeptStores;
 import io.shardfence.raft.log.HardState;
 import io.shardfence.raft.log.LogPosition;
 import io.shardfence.raft.log.StorageFormat;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * Repairs damage that no single replica's rebuild removes, by a restart with empty stores. Damaged stores are discarded only
  * after peers have shown that they hold every row, and deleted when the rebuild has ended or needs their space. See journal/decisions/store-replacement.md.
  */
-public final class StoreReplacement {
+public final class StoreReplacement implements KeptStores {
     private static final Logger LOG = LoggerFactory.getLogger(StoreReplacement.class);
     private static final long CHECK_INTERVAL_MS = 250;
     private static final long FIRST_CONFIRMATION_TIMEOUT_MS = 1_500;
@@ -37,6 +38,7 @@ public final class StoreReplacement {
     private static final LogPosition UNKNOWN_END = new LogPosition(Long.MAX_VALUE, Long.MAX_VALUE);
 
     private final HostContext host;
+    private final Int2ObjectMap<? extends RecoveryGroup> groups;
     private final DamagedStores stores;
     private final Supplier<Optional<List<Integer>>> assignedGroups;
     private final Map<Integer, RaftAppliedState> keptCommits = new TreeMap<>();
@@ -58,8 +60,13 @@ public final class StoreReplacement {
     }
 
     /** {@code assignedGroups} supplies nothing until the topology is known. */
-    public StoreReplacement(HostContext host, DamagedStores stores, Supplier<Optional<List<Integer>>> assignedGroups) {
+    public StoreReplacement(
+            HostContext host,
+            Int2ObjectMap<? extends RecoveryGroup> groups,
+            DamagedStores stores,
+            Supplier<Optional<List<Integer>>> assignedGroups) {
         this.host = host;
+        this.groups = groups;
         this.stores = stores;
         this.assignedGroups = assignedGroups;
     }
@@ -77,17 +84,18 @@ public final class StoreReplacement {
         host.scheduler.repeat(CHECK_INTERVAL_MS, this::checkStores);
     }
 
+    @Override
     public boolean hasKeptStores() {
         return phase != Phase.NO_KEPT_STORES;
     }
 
-    /** Returns the last entry of {@code group} that the kept stores call committed. Its index is 0 if there is none. */
-    RaftAppliedState getKeptCommit(int group) {
+    @Override
+    public RaftAppliedState getKeptCommit(int group) {
         return keptCommits.getOrDefault(group, RaftAppliedState.getDefaultInstance());
     }
 
-    /** Returns an upper bound of the entries after {@link #getKeptCommit} in the kept log. No log reaches it if the damage hides that log's end. */
-    LogPosition getKeptEnd(int group) {
+    @Override
+    public LogPosition getKeptEnd(int group) {
         return hasKeptStores() ? keptEnds.getOrDefault(group, UNKNOWN_END) : LogPosition.EMPTY;
     }
 
@@ -99,8 +107,8 @@ public final class StoreReplacement {
         }
     }
 
-    /** An override or a restore of volumes has made {@code group} go on without this node, so its log may never reach the kept commit. */
-    void abandonCommit(int group) {
+    @Override
+    public void abandonCommit(int group) {
         preventDeletion();
         keptCommits.remove(group);
         keptEnds.put(group, LogPosition.EMPTY);
@@ -146,8 +154,8 @@ public final class StoreReplacement {
     }
 
     private void checkRunningStores() {
-        boolean hasAllOffers = assignedGroups.get().orElseGet(() -> List.copyOf(host.groups.keySet())).stream()
-                .map(group -> host.groups.get((int) group))
+        boolean hasAllOffers = assignedGroups.get().orElseGet(() -> List.copyOf(groups.keySet())).stream()
+                .map(group -> groups.get((int) group))
                 .filter(Objects::nonNull)
                 .allMatch(StoreReplacement::prepareToDiscard);
         if (hasAllOffers && confirmOffers()) {
@@ -164,7 +172,7 @@ public final class StoreReplacement {
         confirmationDeadlineMs = host.getNowMs() + confirmationTimeoutMs;
         // Slow disks of the peers must not prevent the repair for good.
         confirmationTimeoutMs = Math.min(2 * confirmationTimeoutMs, IntactCopies.OFFER_LIFETIME_MS);
-        host.groups.values().forEach(group -> group.intactCopies.expireOffers());
+        groups.values().forEach(group -> group.getIntactCopies().expireOffers());
         return false;
     }
 
@@ -176,21 +184,22 @@ public final class StoreReplacement {
         }
     }
 
-    private boolean holdsForAllGroups(Predicate<RaftGroup> condition) {
+    private boolean holdsForAllGroups(Predicate<RecoveryGroup> condition) {
         return assignedGroups
                 .get()
                 .filter(ids -> ids.stream()
-                        .map(id -> host.groups.get((int) id))
+                        .map(id -> groups.get((int) id))
                         .allMatch(group -> group != null && condition.test(group)))
                 .isPresent();
     }
 
-    private boolean isRebuilt(RaftGroup group) {
-        return group.recovery.hasAppliedRecoveredLog() && !group.snapshotReceiver.needsSnapshot();
+    private boolean isRebuilt(RecoveryGroup group) {
+        return group.getRecovery().hasAppliedRecoveredLog()
+                && !group.getSnapshotReceiver().needsSnapshot();
     }
 
     private void checkKeptStores() {
-        if (holdsForAllGroups(group -> group.intactCopies.hasAnyCopy()) && confirmOffers()) {
+        if (holdsForAllGroups(group -> group.getIntactCopies().hasAnyCopy()) && confirmOffers()) {
             phase = Phase.RELEASING_STORES;
             stores.releaseKeptStores(this::onStoresReleased);
         } else if (host.getNowMs() >= nextVerificationMs && hasOnlyEmptyLogs()) {
@@ -207,7 +216,7 @@ public final class StoreReplacement {
         host.storeDamaged = false;
         keptCommits.clear();
         mayHaveDiscardedStores = true;
-        host.groups.values().forEach(group -> group.intactCopies.clearOffers());
+        groups.values().forEach(group -> group.getIntactCopies().clearOffers());
     }
 
     /** The read error has passed. To its groups the node returns with an old disk, instead of an empty one. */
@@ -229,14 +238,14 @@ public final class StoreReplacement {
 
     /** The first entry is the same on all founders. */
     private boolean hasOnlyEmptyLogs() {
-        return host.groups.values().stream().allMatch(group -> group.log.getLastIndex() <= 1);
+        return groups.values().stream().allMatch(group -> group.getLog().getLastIndex() <= 1);
     }
 
     /** Stops the replica, and returns whether every other voter has an intact copy, so that it may lose its disk. */
-    private static boolean prepareToDiscard(RaftGroup group) {
+    private static boolean prepareToDiscard(RecoveryGroup group) {
         group.requestRebuild();
         // A replica without any entry knows no voters, and has acknowledged nothing.
-        return group.log.getLastIndex() == 0 || group.intactCopies.hasCopyOnEveryPeer();
+        return group.getLog().getLastIndex() == 0 || group.getIntactCopies().hasCopyOnEveryPeer();
     }
 
     private static RaftCheckpoint parseCheckpoint(ByteString value) {

@@ -11,8 +11,6 @@ import io.shardfence.raft.RaftProbe;
 import io.shardfence.raft.Replica;
 import io.shardfence.raft.StateMachine;
 import io.shardfence.raft.context.HostContext;
-import io.shardfence.raft.host.RaftGroup;
-import io.shardfence.raft.log.EntryReader;
 import io.shardfence.raft.log.LeadershipIds;
 import io.shardfence.raft.log.Payloads;
 import io.shardfence.raft.log.StorageFormat;
@@ -28,7 +26,7 @@ public final class Applier {
     /** A replica whose state machine has paused for this long is behind. */
     private static final long MAX_PAUSE_MS = 1_000;
 
-    private final RaftGroup group;
+    private final ReplicationGroup group;
     private final HostContext host;
     private final EntryReader reader;
     private final List<Replica.ReadCallback> failedReads = new ArrayList<>();
@@ -47,7 +45,7 @@ public final class Applier {
     private boolean rebuildRequested;
     private boolean hasState;
 
-    public Applier(RaftGroup group, HostContext host, RaftCheckpoint checkpoint) {
+    public Applier(ReplicationGroup group, HostContext host, RaftCheckpoint checkpoint) {
         this.group = group;
         this.host = host;
         reader = new EntryReader(group, host, () -> host.turns.requestApply(group));
@@ -61,7 +59,7 @@ public final class Applier {
         if (hasState) {
             openMachine();
         } else {
-            host.machineFactory.onMissingState(group.id, group);
+            host.machineFactory.onMissingState(group.getId(), group);
         }
     }
 
@@ -70,7 +68,7 @@ public final class Applier {
     }
 
     public RaftAppliedState getAppliedState() {
-        return group.log.describeEntry(appliedIndex);
+        return group.getLog().describeEntry(appliedIndex);
     }
 
     public long getRowByteCount() {
@@ -91,7 +89,9 @@ public final class Applier {
 
     /** Returns the check of the group's rows under their keys in the host's store. */
     public RowCheck createRowCheck() {
-        return machine == null ? RowCheck.NONE : machine.createRowCheck(StorageFormat.getGroupPrefix(group.id).length);
+        return machine == null
+                ? RowCheck.NONE
+                : machine.createRowCheck(StorageFormat.getGroupPrefix(group.getId()).length);
     }
 
     public List<byte[]> listSplitKeys() {
@@ -119,7 +119,7 @@ public final class Applier {
     }
 
     public boolean hasUsableState() {
-        return hasState && !rebuildRequested && !group.divergence.isConfirmed();
+        return hasState && !rebuildRequested && !group.getDivergence().isConfirmed();
     }
 
     /** Returns whether the stored state is unusable only in part, so that it may hold the last good copy of a row. */
@@ -169,12 +169,12 @@ public final class Applier {
         reportedLeading = false;
         reportedTransferring = false;
         reportedLeader = 0;
-        store = new PrefixedStore(host.stateStore, StorageFormat.getGroupPrefix(group.id));
+        store = new PrefixedStore(host.stateStore, StorageFormat.getGroupPrefix(group.getId()));
         try {
-            machine = host.machineFactory.open(group.id, store, group);
+            machine = host.machineFactory.open(group.getId(), store, group);
         } catch (DamagedKeysException e) {
             rebuildRequested = true;
-            host.machineFactory.onDamagedState(group.id);
+            host.machineFactory.onDamagedState(group.getId());
         }
         host.turns.requestApply(group);
         group.requestFlush();
@@ -198,7 +198,7 @@ public final class Applier {
         int count = 0;
         long byteCount = 0;
         int copiedFromNode = getCopiedFromNode();
-        while (appliedIndex < group.state.commitIndex && machine != null && !paused && !rebuildRequested) {
+        while (appliedIndex < group.getHardState().commitIndex && machine != null && !paused && !rebuildRequested) {
             if (count == maxCount || (count > 0 && host.scheduler.getNowMs() >= deadlineMs)) {
                 if (count < maxCount) {
                     host.hitProbe(RaftProbe.APPLY_TIME_LIMIT_REACHED);
@@ -218,13 +218,13 @@ public final class Applier {
             reader.releaseThrough(appliedIndex);
         }
         if (copiedFromNode != getCopiedFromNode() && group.getLeaderRole() == null) {
-            group.follower.requestReply();
+            group.getFollower().requestReply();
         }
         if (group.getLeaderRole() == null) {
             // A backlog is read from the disk, so that it cannot take the cache from other groups.
             boolean large =
-                    group.log.getUnappliedBytes() > host.options.limits().cacheBytes() / 4;
-            group.log.releaseCacheThrough(large && (paused || isBehind()) ? Long.MAX_VALUE : appliedIndex);
+                    group.getLog().getUnappliedBytes() > host.options.limits().cacheBytes() / 4;
+            group.getLog().releaseCacheThrough(large && (paused || isBehind()) ? Long.MAX_VALUE : appliedIndex);
         } else {
             group.requestFlush();
         }
@@ -275,21 +275,21 @@ public final class Applier {
             retainedIndex = hasState ? appliedIndex : retainedIndex;
         } else {
             closeMachine();
-            StorageFormat.deleteRows(host.stateStore, group.id);
+            StorageFormat.deleteRows(host.stateStore, group.getId());
             retainedIndex = 0;
         }
-        boolean logReplaced = !group.log.contains(applied.getIndex(), applied.getTerm());
+        boolean logReplaced = !group.getLog().contains(applied.getIndex(), applied.getTerm());
         if (logReplaced) {
-            group.log.resetTo(applied);
+            group.getLog().resetTo(applied);
         } else {
-            group.log.skipEntries(appliedIndex + 1, applied.getIndex());
+            group.getLog().skipEntries(appliedIndex + 1, applied.getIndex());
         }
         appliedIndex = applied.getIndex();
-        group.state.commitIndex = Math.max(group.state.commitIndex, appliedIndex);
-        group.divergence.onStateDiscarded(appliedIndex);
+        group.getHardState().commitIndex = Math.max(group.getHardState().commitIndex, appliedIndex);
+        group.getDivergence().onStateDiscarded(appliedIndex);
         if (hasState) {
             hasState = false;
-            host.machineFactory.onMissingState(group.id, group);
+            host.machineFactory.onMissingState(group.getId(), group);
         }
         return logReplaced;
     }
@@ -305,19 +305,20 @@ public final class Applier {
             checkpoint.setRebuild(rebuild.toBuilder().setRetainedIndex(retainedIndex));
         }
         host.stateStore.put(
-                StorageFormat.getCheckpointKey(group.id), checkpoint.build().toByteArray());
+                StorageFormat.getCheckpointKey(group.getId()),
+                checkpoint.build().toByteArray());
     }
 
     private boolean isPausedForLong() {
         return !hasUsableState()
                 || reader.isHung()
-                || (appliedIndex < group.state.commitIndex && host.flusher.isStalledForLong())
+                || (appliedIndex < group.getHardState().commitIndex && host.flusher.isStalledForLong())
                 || (paused && host.getNowMs() - pauseStartMs >= MAX_PAUSE_MS);
     }
 
     private boolean hasBacklog() {
-        return appliedIndex < group.state.commitIndex
-                && group.log.getUnappliedBytes() > host.options.limits().backlogBytes() / 2;
+        return appliedIndex < group.getHardState().commitIndex
+                && group.getLog().getUnappliedBytes() > host.options.limits().backlogBytes() / 2;
     }
 
     /** Returns false if the machine is not prepared for the entry. */
@@ -325,8 +326,8 @@ public final class Applier {
         long index = appliedIndex + 1;
         if (!Payloads.isCommand(payload)) {
             markApplied(index, payload);
-            group.log.memberships.removeSuperseded(index);
-            group.log.branches.removeSuperseded(index);
+            group.getLog().memberships.removeSuperseded(index);
+            group.getLog().branches.removeSuperseded(index);
             reportLeadership();
             return true;
         }
@@ -344,12 +345,12 @@ public final class Applier {
         }
         paused = false;
         markApplied(index, payload);
-        target.apply(index, LeadershipIds.getTerm(group.log.getTerm(index)), command, context);
+        target.apply(index, LeadershipIds.getTerm(group.getLog().getTerm(index)), command, context);
         return true;
     }
 
     private void markApplied(long index, ByteString payload) {
         appliedIndex = index;
-        group.log.markApplied(payload);
+        group.getLog().markApplied(payload);
     }
 }

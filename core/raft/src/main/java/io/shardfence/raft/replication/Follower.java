@@ -10,9 +10,8 @@ import io.shardfence.protocol.wire.RaftMessage;
 import io.shardfence.protocol.wire.RaftProgress;
 import io.shardfence.raft.RaftProbe;
 import io.shardfence.raft.context.HostContext;
-import io.shardfence.raft.host.RaftGroup;
+import io.shardfence.raft.log.BranchHistory;
 import io.shardfence.raft.log.RaftLog;
-import io.shardfence.raft.recovery.Divergence;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,7 +20,7 @@ import org.slf4j.LoggerFactory;
 public final class Follower {
     private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
 
-    private final RaftGroup group;
+    private final ReplicationGroup group;
     private final HostContext host;
     /** The log equals that of the present term's leader up to this index. */
     private long receivedIndex;
@@ -38,7 +37,7 @@ public final class Follower {
     /** The present term's leader lacks an entry that is committed here, or cannot show that it has them all. */
     private boolean diverged;
 
-    public Follower(RaftGroup group, HostContext host) {
+    public Follower(ReplicationGroup group, HostContext host) {
         this.group = group;
         this.host = host;
     }
@@ -56,7 +55,7 @@ public final class Follower {
 
     /** Returns whether the present term's leader is known to lack the {@code committed} entry. */
     public boolean contradictsLeader(RaftAppliedState committed) {
-        return leadership != null && Divergence.contradicts(leadership, leadershipId, committed);
+        return leadership != null && BranchHistory.contradicts(leadership, leadershipId, committed);
     }
 
     /** Returns whether the log equals that of the present term's leader up to {@code index}. */
@@ -70,7 +69,7 @@ public final class Follower {
         if (term == group.getTerm()
                 && (group.getLeaderRole() != null || (leadershipId != 0 && leadershipId != append.getLeadershipId()))) {
             // One of them was elected by voters that recover --trust-disks had made forget the other.
-            LOG.warn("node {} ends term {} of group {}, which has two leaders", host.nodeId, term, group.id);
+            LOG.warn("node {} ends term {} of group {}, which has two leaders", host.nodeId, term, group.getId());
             group.enterTerm(term + 1);
         }
         if (term < group.getTerm()) {
@@ -92,19 +91,19 @@ public final class Follower {
             return;
         }
         // Neither its entries nor its branches have shown that this leader has what is committed here.
-        boolean isUndecidable =
-                !hasReceived(group.state.commitIndex) && group.divergence.isUndecidable(leadership.getBranchesList());
+        boolean isUndecidable = !hasReceived(group.getHardState().commitIndex)
+                && group.getDivergence().isUndecidable(leadership.getBranchesList());
         if (!isUndecidable) {
             readSequence = Math.max(readSequence, append.getReadSequence());
         }
         if (message.hasRetention()) {
-            group.retention.setNeeds(message.getRetention());
+            group.getRetention().setNeeds(message.getRetention());
         }
         if (append.hasWithheldRowByteCount()) {
             rebuildIfShrunk(append.getWithheldRowByteCount());
         }
-        RaftLog log = group.log;
-        if (group.snapshotReceiver.isReplacingLog()) {
+        RaftLog log = group.getLog();
+        if (group.getSnapshotReceiver().isReplacingLog()) {
             requestReply();
         } else if (append.getPreviousIndex() < log.getBaseIndex()
                 || log.contains(append.getPreviousIndex(), append.getPreviousTerm())) {
@@ -147,15 +146,15 @@ public final class Follower {
                     group.getLeader(),
                     Lane.CONTROL,
                     group.createMessage()
-                            .setFollowerCommitIndex(group.state.commitIndex)
+                            .setFollowerCommitIndex(group.getHardState().commitIndex)
                             .setProgress(describeProgress())
-                            .setRetention(group.retention.getNeeds()));
+                            .setRetention(group.getRetention().getNeeds()));
         }
         heardSinceAudit = false;
     }
 
     private void acceptAppend(RaftAppend append) {
-        RaftLog log = group.log;
+        RaftLog log = group.getLog();
         long index = append.getPreviousIndex();
         for (ByteString payload : append.getPayloadsList()) {
             index++;
@@ -165,7 +164,7 @@ public final class Follower {
         }
         // Compacted entries are committed, so the leader has them too.
         receivedIndex = Math.max(receivedIndex, Math.max(index, log.getBaseIndex()));
-        group.snapshotReceiver.onLogMatch();
+        group.getSnapshotReceiver().onLogMatch();
         epoch = Math.max(epoch, append.getEpoch());
         group.commitThrough(Math.min(append.getCommitIndex(), receivedIndex), append.getMayDelayApply());
         if (append.getNeedsReply() || (append.getPayloadsCount() > 0 && index <= log.getDurableIndex())) {
@@ -176,13 +175,13 @@ public final class Follower {
     private void rejectAppend(int peer, RaftAppend append) {
         host.hitProbe(RaftProbe.APPEND_REJECTED);
         if (append.getStartsAtBase()) {
-            group.snapshotReceiver.onLogGap(append.getPreviousIndex());
+            group.getSnapshotReceiver().onLogGap(append.getPreviousIndex());
         }
         sendRejection(peer, append);
     }
 
     private void sendRejection(int peer, RaftAppend append) {
-        RaftLog log = group.log;
+        RaftLog log = group.getLog();
         long hintIndex =
                 Math.max(log.getBaseIndex(), log.findLastIndex(append.getPreviousIndex(), append.getPreviousTerm()));
         sendReply(
@@ -196,7 +195,7 @@ public final class Follower {
 
     /** The entries that made the group smaller lie behind some that do not fit, so only a snapshot can free the space. */
     private void rebuildIfShrunk(long leaderRowByteCount) {
-        long rowByteCount = group.applier.getRowByteCount();
+        long rowByteCount = group.getApplier().getRowByteCount();
         long minGainBytes =
                 Math.min(rowByteCount / 10, host.stateStore.getDiskUsage().getMarginBytes());
         if (host.checkOutOfSpace() && leaderRowByteCount < rowByteCount - minGainBytes) {
@@ -207,43 +206,45 @@ public final class Follower {
     /** Acknowledges nothing, not even a read. A leader whose own history has lost thereby loses its quorum. */
     private void reportDivergence(RaftAppend append) {
         diverged = true;
-        group.conflicts.onContradiction();
+        group.onLogContradiction();
         receivedIndex = 0;
         readSequence = 0;
         if (append.hasRebuildFloor()) {
-            group.divergence.confirm(append.getRebuildFloor());
+            group.getDivergence().confirm(append.getRebuildFloor());
         }
         requestReply();
     }
 
     private boolean isDiverged() {
-        return diverged || group.divergence.isConfirmed();
+        return diverged || group.getDivergence().isConfirmed();
     }
 
     /** Returns whether {@code append} shows another entry than this log has at an index that is committed here. */
     private boolean contradictsCommitted(RaftAppend append) {
         long previousIndex = append.getPreviousIndex();
-        long lastIndex = Math.min(previousIndex + append.getPayloadsCount(), group.state.commitIndex);
+        long lastIndex = Math.min(previousIndex + append.getPayloadsCount(), group.getHardState().commitIndex);
         return differsAt(previousIndex, append.getPreviousTerm())
                 || (lastIndex > previousIndex && differsAt(lastIndex, append.getEntryTerm()))
-                || (append.hasLeadership() && contradictsLeader(group.log.describeEntry(group.state.commitIndex)));
+                || (append.hasLeadership()
+                        && contradictsLeader(group.getLog().describeEntry(group.getHardState().commitIndex)));
     }
 
     private boolean differsAt(long index, long leadershipId) {
-        return index >= group.log.getBaseIndex()
-                && index <= group.state.commitIndex
-                && group.log.getTerm(index) != leadershipId;
+        return index >= group.getLog().getBaseIndex()
+                && index <= group.getHardState().commitIndex
+                && group.getLog().getTerm(index) != leadershipId;
     }
 
     private long getDurableIndex() {
-        return Math.min(receivedIndex, group.log.getDurableIndex());
+        return Math.min(receivedIndex, group.getLog().getDurableIndex());
     }
 
     private void sendReply(int peer, RaftAppendReply.Builder reply) {
         reply.setReadSequence(readSequence)
                 .setDiverged(isDiverged())
-                .setRecovering(!group.recovery.hasEnoughAnswers() || (diverged && !group.divergence.isConfirmed()))
-                .setRecoveryComplete(group.recovery.isComplete() && !isDiverged());
+                .setRecovering(!group.getRecovery().hasEnoughAnswers()
+                        || (diverged && !group.getDivergence().isConfirmed()))
+                .setRecoveryComplete(group.getRecovery().isComplete() && !isDiverged());
         group.send(
                 peer,
                 group.getAppendLane(),
@@ -253,24 +254,26 @@ public final class Follower {
     }
 
     private RaftProgress describeProgress() {
-        boolean behind = group.applier.isBehind();
+        boolean behind = group.getApplier().isBehind();
         RaftProgress.Builder progress = RaftProgress.newBuilder()
-                .setAppliedIndex(group.applier.getAppliedIndex())
-                .setFlushedIndex(group.retention.getCountedIndex())
-                .setLacksState(!group.applier.hasState())
-                .setCopiedFromNode(group.applier.getCopiedFromNode())
-                .setBehind(behind || (group.recovery.isComplete() && !group.recovery.hasAppliedRecoveredLog()))
+                .setAppliedIndex(group.getApplier().getAppliedIndex())
+                .setFlushedIndex(group.getRetention().getCountedIndex())
+                .setLacksState(!group.getApplier().hasState())
+                .setCopiedFromNode(group.getApplier().getCopiedFromNode())
+                .setBehind(behind
+                        || (group.getRecovery().isComplete()
+                                && !group.getRecovery().hasAppliedRecoveredLog()))
                 .setOutOfSpace(host.checkOutOfSpace())
-                .setLogFull(behind && group.log.getUnappliedBytes() > host.budget.backlogBytes());
-        if (group.applier.getCompleteIndex() < group.applier.getAppliedIndex()) {
-            progress.setCompleteIndex(group.applier.getCompleteIndex());
+                .setLogFull(behind && group.getLog().getUnappliedBytes() > host.budget.backlogBytes());
+        if (group.getApplier().getCompleteIndex() < group.getApplier().getAppliedIndex()) {
+            progress.setCompleteIndex(group.getApplier().getCompleteIndex());
         }
         if (isDiverged()) {
             // Its indexes mean nothing in the leader's log.
             progress.clearAppliedIndex().clearFlushedIndex().setLacksState(true).setBehind(true);
         }
-        if (group.snapshotReceiver.needsSnapshot()) {
-            progress.setRebuild(group.snapshotReceiver.describeRebuild());
+        if (group.getSnapshotReceiver().needsSnapshot()) {
+            progress.setRebuild(group.getSnapshotReceiver().describeRebuild());
         }
         return progress.build();
     }

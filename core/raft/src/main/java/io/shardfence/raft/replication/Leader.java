@@ -13,7 +13,6 @@ import io.shardfence.raft.Quorums;
 import io.shardfence.raft.RaftProbe;
 import io.shardfence.raft.context.HostContext;
 import io.shardfence.raft.context.Stopwatch;
-import io.shardfence.raft.host.RaftGroup;
 import io.shardfence.raft.log.MembershipHistory;
 import io.shardfence.raft.log.Payloads;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -39,7 +38,7 @@ public final class Leader {
     public final MemberProbes probes;
     public final WitnessReplicator witnesses;
 
-    private final RaftGroup group;
+    private final ReplicationGroup group;
     private final HostContext host;
     private final MembershipDriver membershipDriver;
     private final Int2ObjectLinkedOpenHashMap<Replicator> replicators = new Int2ObjectLinkedOpenHashMap<>();
@@ -51,11 +50,11 @@ public final class Leader {
     private boolean fullDiskNeeded;
     private boolean throttled;
 
-    public Leader(RaftGroup group, HostContext host, long leadershipId) {
+    public Leader(ReplicationGroup group, HostContext host, long leadershipId) {
         this.leadershipId = leadershipId;
         this.group = group;
         this.host = host;
-        firstIndex = group.log.getLastIndex() + 1;
+        firstIndex = group.getLog().getLastIndex() + 1;
         startTimeMs = host.getNowMs();
         transfer = new LeaderTransfer(this, group, host);
         probes = new MemberProbes(this, group, host);
@@ -88,12 +87,12 @@ public final class Leader {
     RaftLeadership describeLeadership() {
         return RaftLeadership.newBuilder()
                 .setFirstIndex(firstIndex)
-                .addAllBranches(group.log.branches.getLatest())
+                .addAllBranches(group.getLog().branches.getLatest())
                 .build();
     }
 
     public void append(ByteString payload, @Nullable Object context) {
-        long index = group.log.getLastIndex() + 1;
+        long index = group.getLog().getLastIndex() + 1;
         group.writeEntry(index, leadershipId, payload);
         if (context != null) {
             proposals.add(new Proposal(index, context));
@@ -103,14 +102,14 @@ public final class Leader {
 
     /** A removed node is never sent its removal, so it cannot hold a log that blocks the election of the others. */
     void appendMembership(RaftMembership.Builder membership) {
-        RaftMembership previous = group.log.memberships.getLatest();
+        RaftMembership previous = group.getLog().memberships.getLatest();
         if (previous.getVotersCount() >= Revocation.VOTER_COUNT
                 && membership.getVotersList().containsAll(previous.getVotersList())) {
             membership.setOriginIndex(MembershipHistory.getOriginIndex(previous));
         }
         append(
                 Payloads.encodeMembership(
-                        membership.setIndex(group.log.getLastIndex() + 1).build()),
+                        membership.setIndex(group.getLog().getLastIndex() + 1).build()),
                 null);
         updateReplicators();
     }
@@ -148,10 +147,10 @@ public final class Leader {
      * entry may lack a table file that it names, and so cannot replace one that holds the file.
      */
     boolean hasAppliedMembership(int node) {
-        long index = group.log.memberships.getLatest().getIndex();
+        long index = group.getLog().memberships.getLatest().getIndex();
         Replicator replicator = replicators.get(node);
         if (replicator == null) {
-            return node == host.nodeId && group.applier.getAppliedIndex() >= index;
+            return node == host.nodeId && group.getApplier().getAppliedIndex() >= index;
         }
         boolean applied = replicator.getProgress().getAppliedIndex() >= index;
         if (!applied && replicator.isCaughtUp()) {
@@ -162,10 +161,10 @@ public final class Leader {
 
     /** As {@link #hasAppliedMembership}, and no earlier entry has left a gap in the state of {@code node}. */
     boolean hasCompleteState(int node) {
-        long index = group.log.memberships.getLatest().getIndex();
+        long index = group.getLog().memberships.getLatest().getIndex();
         Replicator replicator = replicators.get(node);
         if (replicator == null) {
-            return hasAppliedMembership(node) && group.applier.getCompleteIndex() >= index;
+            return hasAppliedMembership(node) && group.getApplier().getCompleteIndex() >= index;
         }
         RaftProgress progress = replicator.getProgress();
         if (progress.hasCompleteIndex() && progress.getCompleteIndex() < index) {
@@ -236,9 +235,9 @@ public final class Leader {
     public boolean onAudit(int node, RaftMessage audit) {
         Replicator replicator = replicators.get(node);
         if (replicator != null
-                && (audit.getFollowerCommitIndex() < group.state.commitIndex
+                && (audit.getFollowerCommitIndex() < group.getHardState().commitIndex
                         || !audit.getProgress().equals(replicator.getProgress())
-                        || !audit.getRetention().equals(group.retention.getNeeds()))) {
+                        || !audit.getRetention().equals(group.getRetention().getNeeds()))) {
             replicator.requestProbe();
         }
         return replicator != null;
@@ -255,7 +254,7 @@ public final class Leader {
 
     public long getCountedIndex(int voter) {
         return voter == host.nodeId
-                ? group.log.getDurableIndex()
+                ? group.getLog().getDurableIndex()
                 : replicators.get(voter).getCountedIndex();
     }
 
@@ -274,7 +273,7 @@ public final class Leader {
             group.commitThrough(index, false);
             if (awaitsBranchCommit()) {
                 append(Payloads.BRANCH_CONFIRMATION, null);
-                servingIndex = group.log.getLastIndex();
+                servingIndex = group.getLog().getLastIndex();
             }
         }
     }
@@ -287,17 +286,17 @@ public final class Leader {
 
     public void flush() {
         // Until an entry of this term commits, the commit index may be behind that of an earlier leader.
-        reads.startRound(Math.max(firstIndex, group.state.commitIndex));
-        group.retention.updateNeeds(this);
+        reads.startRound(Math.max(firstIndex, group.getHardState().commitIndex));
+        group.getRetention().updateNeeds(this);
         updateFlowControl();
         for (Replicator replicator : replicators.values()) {
             replicator.flush();
         }
         witnesses.flush();
         transfer.flush();
-        long appliedIndex = group.applier.getAppliedIndex();
+        long appliedIndex = group.getApplier().getAppliedIndex();
         // A follower that was not sent these yet reads the disk, so that it cannot take the cache from other groups.
-        group.log.releaseCacheThrough(appliedIndex);
+        group.getLog().releaseCacheThrough(appliedIndex);
         removeContextsBefore(appliedIndex + 1);
         if (reads.hasRounds() && appliedIndex >= servingIndex) {
             long readSequence = Quorums.getQuorumValue(group.getVoters(), this::getCountedReadSequence);
@@ -313,7 +312,7 @@ public final class Leader {
         }
         if (replicators.values().stream().anyMatch(Replicator::isReadHung)) {
             // A transfer would need the same entries.
-            LOG.warn("node {} resigns from group {}: it cannot read its log", host.nodeId, group.id);
+            LOG.warn("node {} resigns from group {}: it cannot read its log", host.nodeId, group.getId());
             group.forgetLeader();
             return false;
         }
@@ -322,7 +321,11 @@ public final class Leader {
         } else {
             waiting = true;
             if (quorumLoss.measureMs(host.getNowMs()) >= host.getFailureTimeoutMs()) {
-                LOG.info("node {} resigns from group {} in term {}: no quorum", host.nodeId, group.id, group.getTerm());
+                LOG.info(
+                        "node {} resigns from group {} in term {}: no quorum",
+                        host.nodeId,
+                        group.getId(),
+                        group.getTerm());
                 host.hitProbe(RaftProbe.LEADER_LOST_QUORUM);
                 group.forgetLeader();
                 return false;
@@ -338,7 +341,7 @@ public final class Leader {
 
     /** Hands over to a voter that has applied more, if applying cannot go on here. Returns whether it may be blocked. */
     private boolean handOverIfBlocked() {
-        Applier applier = group.applier;
+        Applier applier = group.getApplier();
         if (applier.isUnfitToLead() && transfer.mayStartAutomatically()) {
             long ownIndex = applier.hasUsableState() ? applier.getAppliedIndex() : -1;
             if (!transfer.startToBestVoter(
@@ -348,7 +351,7 @@ public final class Leader {
             }
         }
         // A read of the log that hangs causes no event, and counts as blocking only after a while.
-        return applier.isBlocked() || applier.getAppliedIndex() < group.state.commitIndex;
+        return applier.isBlocked() || applier.getAppliedIndex() < group.getHardState().commitIndex;
     }
 
     private void updateFlowControl() {
@@ -391,7 +394,7 @@ public final class Leader {
     }
 
     private void updateReplicators() {
-        List<Integer> nodes = group.log.memberships.getNodes();
+        List<Integer> nodes = group.getLog().memberships.getNodes();
         replicators.keySet().retainAll(nodes);
         for (int node : nodes) {
             if (node != host.nodeId && !replicators.containsKey(node)) {

@@ -3,7 +3,6 @@ package io.shardfence.raft.replication;
 import io.shardfence.protocol.wire.RaftSignal;
 import io.shardfence.raft.RaftProbe;
 import io.shardfence.raft.context.HostContext;
-import io.shardfence.raft.host.RaftGroup;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -21,7 +20,7 @@ public final class LeaderTransfer {
     private static final long PREFERENCE_SUSPENSION_MS = 60_000;
 
     private final Leader leader;
-    private final RaftGroup group;
+    private final ReplicationGroup group;
     private final HostContext host;
     private int target;
     private RaftSignal signal = RaftSignal.RAFT_SIGNAL_TIMEOUT_NOW;
@@ -29,7 +28,7 @@ public final class LeaderTransfer {
     private long deadlineMs;
     private long nextAttemptMs = Long.MIN_VALUE;
 
-    LeaderTransfer(Leader leader, RaftGroup group, HostContext host) {
+    LeaderTransfer(Leader leader, ReplicationGroup group, HostContext host) {
         this.leader = leader;
         this.group = group;
         this.host = host;
@@ -72,11 +71,12 @@ public final class LeaderTransfer {
 
     /** Signals the target once it holds the whole log, and every proposal has been applied and so answered here. */
     void flush() {
-        long lastIndex = group.log.getLastIndex();
+        long lastIndex = group.getLog().getLastIndex();
         // A hung disk or a missing table file may pause applying for ever.
         if (signalDue
                 && getCountedIndex(target) == lastIndex
-                && (group.applier.getAppliedIndex() == lastIndex || group.applier.isBlocked())) {
+                && (group.getApplier().getAppliedIndex() == lastIndex
+                        || group.getApplier().isBlocked())) {
             signalDue = false;
             host.hitProbe(RaftProbe.LEADER_TRANSFERRED);
             // The lane of the appends, so that the target knows its leader when the signal arrives.
@@ -94,7 +94,7 @@ public final class LeaderTransfer {
         boolean misplaced = preferred != 0 && preferred != host.nodeId && host.peers.isAlive(preferred);
         boolean mustHandOver =
                 host.shuttingDown || host.reads.isHung() || !group.getVoters().contains(host.nodeId);
-        long durableIndex = group.log.getDurableIndex();
+        long durableIndex = group.getLog().getDurableIndex();
         if (mayStartAutomatically()) {
             if (mustHandOver) {
                 startToBestVoter();
@@ -116,7 +116,7 @@ public final class LeaderTransfer {
                 || mustHandOver
                 || host.slowness.isSlow(host.nodeId)
                 || !hasDiskSpace(host.nodeId)
-                || durableIndex < group.log.getLastIndex();
+                || durableIndex < group.getLog().getLastIndex();
     }
 
     private void superviseTransfer() {
@@ -137,7 +137,7 @@ public final class LeaderTransfer {
                 && !host.peers.isLessWarmedUp(node, host.nodeId)
                 && host.peers.getEligibleDurationMs(node) >= PREFERENCE_DELAY_MS
                 && host.getNowMs() - leader.startTimeMs
-                        >= (group.getTerm() == group.preferenceSuspendedTerm
+                        >= (group.getTerm() == group.getPreferenceSuspendedTerm()
                                 ? PREFERENCE_SUSPENSION_MS
                                 : PREFERENCE_DELAY_MS);
     }

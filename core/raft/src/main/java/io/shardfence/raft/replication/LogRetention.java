@@ -3,17 +3,16 @@ package io.shardfence.raft.replication;
 import io.shardfence.protocol.wire.RaftRetention;
 import io.shardfence.raft.RaftProbe;
 import io.shardfence.raft.context.HostContext;
-import io.shardfence.raft.host.RaftGroup;
 
 /** Discards the flushed entries of one group when no member needs them, or when the {@code DiskBudget} is exceeded. */
 public final class LogRetention {
-    private final RaftGroup group;
+    private final ReplicationGroup group;
     private final HostContext host;
     private RaftRetention needs = RaftRetention.getDefaultInstance();
     private long flushedIndex;
     private int resetCount;
 
-    public LogRetention(RaftGroup group, HostContext host, long flushedIndex) {
+    public LogRetention(ReplicationGroup group, HostContext host, long flushedIndex) {
         this.group = group;
         this.host = host;
         this.flushedIndex = flushedIndex;
@@ -26,7 +25,7 @@ public final class LogRetention {
 
     /** Returns the flushed index as far as it counts toward discarding entries. */
     long getCountedIndex() {
-        return Math.min(flushedIndex, group.applier.getCompleteIndex());
+        return Math.min(flushedIndex, group.getApplier().getCompleteIndex());
     }
 
     RaftRetention getNeeds() {
@@ -35,12 +34,12 @@ public final class LogRetention {
 
     /** Returns the task to run when the flush that starts now is durable. */
     public Runnable prepareFlush() {
-        long index = group.applier.getAppliedIndex();
+        long index = group.getApplier().getAppliedIndex();
         int resetCountAtStart = resetCount;
         return () -> {
             if (index > flushedIndex && resetCount == resetCountAtStart && !group.isClosed()) {
                 flushedIndex = index;
-                group.follower.requestReply();
+                group.getFollower().requestReply();
                 compactLog();
             }
         };
@@ -62,7 +61,7 @@ public final class LogRetention {
         long allIndex = Math.min(flushedIndex, leader.getMinimum(Replicator::getUnneededIndex));
         long liveIndex = Math.min(flushedIndex, leader.getMinimum(Replicator::getUnneededIndexIfLive));
         long quorumIndex = leader.getQuorumValue(
-                group.applier.hasState() ? getCountedIndex() : 0, Replicator::getDurableStateIndex);
+                group.getApplier().hasState() ? getCountedIndex() : 0, Replicator::getDurableStateIndex);
         if (allIndex != needs.getAllIndex()
                 || liveIndex != needs.getLiveIndex()
                 || quorumIndex != needs.getQuorumIndex()) {
@@ -81,7 +80,7 @@ public final class LogRetention {
     public void compactLog() {
         long maxIndex = Math.min(flushedIndex, needs.getQuorumIndex());
         long index = needs.getAllIndex();
-        if (maxIndex <= group.log.getBaseIndex()) {
+        if (maxIndex <= group.getLog().getBaseIndex()) {
             return;
         }
         if (index < maxIndex) {
@@ -89,15 +88,15 @@ public final class LogRetention {
             index = Math.max(index, findExcessIndex(host.budget.liveMemberBytes()));
         }
         index = Math.min(index, maxIndex);
-        if (index > group.log.getBaseIndex()) {
+        if (index > group.getLog().getBaseIndex()) {
             host.hitProbe(index > needs.getAllIndex() ? RaftProbe.LOG_COMPACTED_BY_BUDGET : RaftProbe.LOG_COMPACTED);
-            group.log.compactThrough(index);
+            group.getLog().compactThrough(index);
             // The store frees files only with a sync, which saving the new base position requests.
             group.saveState();
         }
     }
 
     private long findExcessIndex(long budgetBytes) {
-        return host.logStore.findLastExcessIndex(group.id, budgetBytes);
+        return host.logStore.findLastExcessIndex(group.getId(), budgetBytes);
     }
 }

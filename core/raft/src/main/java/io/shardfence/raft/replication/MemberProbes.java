@@ -4,7 +4,6 @@ import io.shardfence.protocol.wire.GroupHealth;
 import io.shardfence.protocol.wire.MemberHealth;
 import io.shardfence.protocol.wire.ReplicaState;
 import io.shardfence.raft.context.HostContext;
-import io.shardfence.raft.host.RaftGroup;
 import io.shardfence.raft.log.Payloads;
 import java.util.ArrayDeque;
 import java.util.Map;
@@ -17,14 +16,14 @@ public final class MemberProbes {
     private static final int MAX_PENDING_PROBES = 16;
 
     private final Leader leader;
-    private final RaftGroup group;
+    private final ReplicationGroup group;
     private final HostContext host;
     private final ArrayDeque<Probe> probes = new ArrayDeque<>();
     private final Map<Integer, Long> unlinkedSinceMsByNode = new TreeMap<>();
 
     private record Probe(long index, long deadlineMs, Consumer<GroupHealth> callback) {}
 
-    MemberProbes(Leader leader, RaftGroup group, HostContext host) {
+    MemberProbes(Leader leader, ReplicationGroup group, HostContext host) {
         this.leader = leader;
         this.group = group;
         this.host = host;
@@ -39,7 +38,7 @@ public final class MemberProbes {
         if (probes.size() < MAX_PENDING_PROBES && !leader.transfer.isActive()) {
             leader.append(Payloads.NO_OP, null);
             long timeoutMs = TIMEOUT_MS + 2 * host.peers.getMaxRoundTripMs(group.getVoters());
-            probes.add(new Probe(group.log.getLastIndex(), host.getNowMs() + timeoutMs, callback));
+            probes.add(new Probe(group.getLog().getLastIndex(), host.getNowMs() + timeoutMs, callback));
         }
     }
 
@@ -54,17 +53,17 @@ public final class MemberProbes {
 
     private boolean isFinished(Probe probe) {
         return host.getNowMs() >= probe.deadlineMs()
-                || group.log.memberships.getNodes().stream()
+                || group.getLog().memberships.getNodes().stream()
                         .allMatch(node -> getDurableIndex(node) >= probe.index() || !host.peers.isAlive(node));
     }
 
     private GroupHealth describeMembers(long requiredIndex) {
-        unlinkedSinceMsByNode.keySet().retainAll(group.log.memberships.getNodes());
+        unlinkedSinceMsByNode.keySet().retainAll(group.getLog().memberships.getNodes());
         GroupHealth.Builder health = GroupHealth.newBuilder()
-                .setGroup(group.id)
+                .setGroup(group.getId())
                 .setTerm(group.getTerm())
-                .addAllCommitWitnesses(group.log.memberships.getLatest().getCommitWitnessesList());
-        for (int node : group.log.memberships.getNodes()) {
+                .addAllCommitWitnesses(group.getLog().memberships.getLatest().getCommitWitnessesList());
+        for (int node : group.getLog().memberships.getNodes()) {
             MemberHealth.Builder member = MemberHealth.newBuilder()
                     .setNode(node)
                     .setVoter(group.getVoters().contains(node))
@@ -79,12 +78,12 @@ public final class MemberProbes {
             member.setRecovered(replicator == null || replicator.isRecoveryComplete());
             member.setCopiedFromNode(
                     replicator == null
-                            ? group.applier.getCopiedFromNode()
+                            ? group.getApplier().getCopiedFromNode()
                             : replicator.getProgress().getCopiedFromNode());
             if (member.getState() == ReplicaState.REPLICA_STATE_RECEIVING_SNAPSHOT) {
                 member.setRebuild(
                         replicator == null
-                                ? group.snapshotReceiver.describeRebuild()
+                                ? group.getSnapshotReceiver().describeRebuild()
                                 : replicator.getProgress().getRebuild());
                 member.setAcknowledgesWrites(replicator != null
                         && replicator.isRecoveryComplete()
@@ -115,7 +114,7 @@ public final class MemberProbes {
         } else if (host.peers.isDiskNearlyFull(node)) {
             return ReplicaState.REPLICA_STATE_DISK_FULL;
         } else if (replicator == null
-                ? !group.applier.hasUsableState()
+                ? !group.getApplier().hasUsableState()
                 : replicator.getProgress().hasRebuild() && replicator.isResponsive()) {
             return ReplicaState.REPLICA_STATE_RECEIVING_SNAPSHOT;
         } else if (replicator != null && !replicator.isRecoveryComplete()) {
@@ -132,6 +131,6 @@ public final class MemberProbes {
 
     private long getDurableIndex(int node) {
         Replicator replicator = leader.getReplicator(node);
-        return replicator == null ? group.log.getDurableIndex() : replicator.getCountedIndex();
+        return replicator == null ? group.getLog().getDurableIndex() : replicator.getCountedIndex();
     }
 }

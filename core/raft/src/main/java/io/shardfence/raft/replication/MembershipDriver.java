@@ -4,7 +4,6 @@ import io.shardfence.protocol.wire.RaftMembership;
 import io.shardfence.raft.Quorums;
 import io.shardfence.raft.RaftProbe;
 import io.shardfence.raft.context.HostContext;
-import io.shardfence.raft.host.RaftGroup;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -17,10 +16,10 @@ final class MembershipDriver {
     private static final Logger LOG = LoggerFactory.getLogger(MembershipDriver.class);
 
     private final Leader leader;
-    private final RaftGroup group;
+    private final ReplicationGroup group;
     private final HostContext host;
 
-    MembershipDriver(Leader leader, RaftGroup group, HostContext host) {
+    MembershipDriver(Leader leader, ReplicationGroup group, HostContext host) {
         this.leader = leader;
         this.group = group;
         this.host = host;
@@ -39,7 +38,7 @@ final class MembershipDriver {
             return false;
         }
         if (mayProposeChange()) {
-            RaftMembership latest = group.log.memberships.getLatest();
+            RaftMembership latest = group.getLog().memberships.getLatest();
             if (target.isInEffect(latest)) {
                 repeatMembership();
             } else if (!target.isSupersededBy(latest)) {
@@ -59,10 +58,10 @@ final class MembershipDriver {
 
     /** It copies no data, so no pause holds it back. */
     private void replaceWitnesses() {
-        RaftMembership latest = group.log.memberships.getLatest();
+        RaftMembership latest = group.getLog().memberships.getLatest();
         List<Integer> witnesses = leader.witnesses.selectWitnesses();
         if (witnesses != null && !witnesses.equals(latest.getCommitWitnessesList())) {
-            LOG.debug("group {} changes to commit witnesses {} in term {}", group.id, witnesses, group.getTerm());
+            LOG.debug("group {} changes to commit witnesses {} in term {}", group.getId(), witnesses, group.getTerm());
             leader.appendMembership(latest.toBuilder().clearCommitWitnesses().addAllCommitWitnesses(witnesses));
         }
     }
@@ -74,7 +73,7 @@ final class MembershipDriver {
      */
     private void repeatMembership() {
         if (Quorums.hasQuorum(group.getVoters(), leader::hasAppliedMembership)) {
-            RaftMembership latest = group.log.memberships.getLatest();
+            RaftMembership latest = group.getLog().memberships.getLatest();
             leader.appendMembership(RaftMembership.newBuilder()
                     .addAllVoters(latest.getVotersList())
                     .addAllLearners(latest.getLearnersList())
@@ -85,7 +84,7 @@ final class MembershipDriver {
 
     private void proposeNextChange(List<Integer> voters, List<Integer> targets) {
         List<Integer> learners = subtractNodes(targets, voters);
-        List<Integer> presentLearners = group.log.memberships.getLatest().getLearnersList();
+        List<Integer> presentLearners = group.getLog().memberships.getLatest().getLearnersList();
         if (!new TreeSet<>(learners).equals(new TreeSet<>(presentLearners))) {
             proposeMembership(voters, learners);
             return;
@@ -105,9 +104,9 @@ final class MembershipDriver {
         learners.stream()
                 .filter(learner -> host.soleVoter.allowsPromotion(voters, learner))
                 // One disk must not count twice.
-                .filter(learner -> !group.witnessQuorum.listWitnesses().contains(learner))
+                .filter(learner -> !group.getWitnessQuorum().listWitnesses().contains(learner))
                 .filter(leader::hasAppliedMembership)
-                .filter(learner -> group.applier.allowsPromotion(learner, leavingVoters))
+                .filter(learner -> group.getApplier().allowsPromotion(learner, leavingVoters))
                 .findFirst()
                 .ifPresent(learner -> {
                     host.hitProbe(RaftProbe.LEARNER_PROMOTED);
@@ -135,7 +134,7 @@ final class MembershipDriver {
     }
 
     private void proposeMembership(List<Integer> voters, List<Integer> learners) {
-        RaftMembership latest = group.log.memberships.getLatest();
+        RaftMembership latest = group.getLog().memberships.getLatest();
         if (host.soleVoter.needsAnnouncement(latest, voters)) {
             leader.appendMembership(latest.toBuilder()
                     .clearNextVoters()
@@ -146,7 +145,7 @@ final class MembershipDriver {
         }
         LOG.info(
                 "group {} changes to voters {} and learners {} in term {}",
-                group.id,
+                group.getId(),
                 voters,
                 learners,
                 group.getTerm());

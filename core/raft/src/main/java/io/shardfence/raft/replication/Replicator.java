@@ -10,8 +10,6 @@ import io.shardfence.protocol.wire.RaftRetention;
 import io.shardfence.raft.RaftProbe;
 import io.shardfence.raft.context.HostContext;
 import io.shardfence.raft.context.Stopwatch;
-import io.shardfence.raft.host.RaftGroup;
-import io.shardfence.raft.log.EntryReader;
 import io.shardfence.raft.log.Payloads;
 import io.shardfence.raft.log.RaftLog;
 import java.util.ArrayDeque;
@@ -28,7 +26,7 @@ final class Replicator {
 
     private final int node;
     private final Leader leader;
-    private final RaftGroup group;
+    private final ReplicationGroup group;
     private final HostContext host;
     private final RaftLog log;
     private final EntryReader reader;
@@ -67,12 +65,12 @@ final class Replicator {
     /** An entry that was appended after the follower had diverged, or 0. Its commit proves that this history has won. */
     private long rebuildIndex;
 
-    Replicator(int node, Leader leader, RaftGroup group, HostContext host) {
+    Replicator(int node, Leader leader, ReplicationGroup group, HostContext host) {
         this.node = node;
         this.leader = leader;
         this.group = group;
         this.host = host;
-        log = group.log;
+        log = group.getLog();
         reader = new EntryReader(group, host, group::requestFlush);
         // Until it reports, the follower is assumed to need the whole log, and counts as a replica without state.
         progress = RaftProgress.newBuilder()
@@ -110,7 +108,7 @@ final class Replicator {
     }
 
     boolean hasCurrentLog() {
-        return recoveryComplete && isResponsive() && (keepsPace || matchIndex >= group.state.commitIndex);
+        return recoveryComplete && isResponsive() && (keepsPace || matchIndex >= group.getHardState().commitIndex);
     }
 
     boolean isReadHung() {
@@ -306,11 +304,12 @@ final class Replicator {
 
     /** Coordinator followers apply at once. On shards the next append carries the commit index, or else a tick. */
     private boolean isCommitUrgent() {
-        return commitDue || group.id == Groups.COORDINATOR;
+        return commitDue || group.getId() == Groups.COORDINATOR;
     }
 
     private boolean hasUnsentIndexes() {
-        return sentCommitIndex < group.state.commitIndex || !sentRetention.equals(group.retention.getNeeds());
+        return sentCommitIndex < group.getHardState().commitIndex
+                || !sentRetention.equals(group.getRetention().getNeeds());
     }
 
     private boolean needsReply() {
@@ -321,7 +320,7 @@ final class Replicator {
         return RaftAppend.newBuilder()
                 .setPreviousIndex(previousIndex)
                 .setPreviousTerm(log.getTerm(previousIndex))
-                .setCommitIndex(group.state.commitIndex)
+                .setCommitIndex(group.getHardState().commitIndex)
                 .setStartsAtBase(previousIndex == log.getBaseIndex())
                 .setLeadershipId(leader.leadershipId)
                 .setEpoch(epoch)
@@ -331,18 +330,18 @@ final class Replicator {
     }
 
     private void sendAppend(RaftAppend.Builder append) {
-        if (isWithheld() && group.isLeader() && nextIndex <= group.applier.getAppliedIndex()) {
-            append.setWithheldRowByteCount(group.applier.getRowByteCount());
+        if (isWithheld() && group.isLeader() && nextIndex <= group.getApplier().getAppliedIndex()) {
+            append.setWithheldRowByteCount(group.getApplier().getRowByteCount());
         }
         if (probing) {
             append.setLeadership(leader.describeLeadership());
         }
-        if (diverged && rebuildIndex > 0 && group.state.commitIndex >= rebuildIndex) {
-            append.setRebuildFloor(log.describeEntry(group.state.commitIndex));
+        if (diverged && rebuildIndex > 0 && group.getHardState().commitIndex >= rebuildIndex) {
+            append.setRebuildFloor(log.describeEntry(group.getHardState().commitIndex));
         }
         RaftMessage.Builder message = group.createMessage().setAppend(append);
-        if (probeDue || !sentRetention.equals(group.retention.getNeeds())) {
-            sentRetention = group.retention.getNeeds();
+        if (probeDue || !sentRetention.equals(group.getRetention().getNeeds())) {
+            sentRetention = group.getRetention().getNeeds();
             message.setRetention(sentRetention);
         }
         sentCommitIndex = append.getCommitIndex();

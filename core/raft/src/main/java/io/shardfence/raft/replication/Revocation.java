@@ -4,7 +4,6 @@ import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.RaftMembership;
 import io.shardfence.protocol.wire.RaftRevocation;
 import io.shardfence.raft.context.HostContext;
-import io.shardfence.raft.host.RaftGroup;
 import io.shardfence.raft.log.MembershipHistory;
 import java.util.List;
 import java.util.Map;
@@ -29,24 +28,26 @@ public final class Revocation {
     private static final Logger LOG = LoggerFactory.getLogger(Revocation.class);
     static final int VOTER_COUNT = 3;
 
-    private final RaftGroup group;
+    private final ReplicationGroup group;
     private final HostContext host;
     private final Map<Integer, Shutdown> shutdownsByNode = new TreeMap<>();
     /** The peer has acknowledged no entry of this replica after {@code lastIndex}, not even in a delayed message. */
     private record Shutdown(RaftRevocation request, long lastIndex) {}
 
-    public Revocation(RaftGroup group, HostContext host) {
+    public Revocation(ReplicationGroup group, HostContext host) {
         this.group = group;
         this.host = host;
     }
 
     /** The stored proof equals a late delivery of its token's announcement. */
     public void start() {
-        RaftRevocation proof = group.state.revocation;
+        RaftRevocation proof = group.getHardState().revocation;
         if (proof.getShutdownToken() != 0) {
             shutdownsByNode.put(
                     proof.getNode(),
-                    new Shutdown(proof.toBuilder().clearMembershipIndex().build(), group.log.getLastIndex()));
+                    new Shutdown(
+                            proof.toBuilder().clearMembershipIndex().build(),
+                            group.getLog().getLastIndex()));
         }
     }
 
@@ -66,7 +67,7 @@ public final class Revocation {
         for (int index = 0; index < peers.size(); index++) {
             RaftRevocation request = createRequest(peers.get(index));
             if (request != null) {
-                sendRequest(peers.get(1 - index), hasProof(request) ? group.state.revocation : request);
+                sendRequest(peers.get(1 - index), hasProof(request) ? group.getHardState().revocation : request);
             }
         }
     }
@@ -74,16 +75,18 @@ public final class Revocation {
     public void onShutdown(int peer, long token) {
         RaftRevocation request = RaftRevocation.newBuilder()
                 .setNode(peer)
-                .setIncarnation(group.state.incarnations.get(peer))
+                .setIncarnation(group.getHardState().incarnations.get(peer))
                 .setShutdownToken(token)
                 .build();
-        shutdownsByNode.put(peer, new Shutdown(request, group.log.getLastIndex()));
+        shutdownsByNode.put(peer, new Shutdown(request, group.getLog().getLastIndex()));
     }
 
     /** Returns null unless {@code node} has left a token for this group. A replica that had not recovered leaves none. */
     private @Nullable Shutdown findCurrentShutdown(int node) {
         Shutdown shutdown = shutdownsByNode.get(node);
-        return shutdown != null && shutdown.request().getIncarnation() == group.state.incarnations.get(node)
+        return shutdown != null
+                        && shutdown.request().getIncarnation()
+                                == group.getHardState().incarnations.get(node)
                 ? shutdown
                 : null;
     }
@@ -101,7 +104,7 @@ public final class Revocation {
     public void onRequest(int leader, RaftRevocation request) {
         int node = request.getNode();
         Shutdown shutdown = findCurrentShutdown(node);
-        if (isInForce(request, group.log.memberships.getLatest())) {
+        if (isInForce(request, group.getLog().memberships.getLatest())) {
             saveProof(request);
         } else if (request.getShutdownToken() != 0) {
             // The reply shows that this replica has entered no later term with the vote of that node.
@@ -110,35 +113,37 @@ public final class Revocation {
             // The leader has missed that shutdown.
             sendReply(leader, shutdown.request());
         } else if (host.peers.isPresumedDead(node)) {
-            group.state.incarnations.revokeIncarnation(node);
+            group.getHardState().incarnations.revokeIncarnation(node);
             group.saveState();
             sendReply(
                     leader,
                     RaftRevocation.newBuilder()
                             .setNode(node)
-                            .setIncarnation(group.state.incarnations.get(node))
+                            .setIncarnation(group.getHardState().incarnations.get(node))
                             .build());
         }
     }
 
     /** Issues the proof, unless {@code peer} lacks an entry that the revoked voter may have helped to commit. */
     public void onReply(Leader leader, int peer, RaftRevocation reply) {
-        RaftMembership membership = group.log.memberships.getLatest();
+        RaftMembership membership = group.getLog().memberships.getLatest();
         RaftRevocation proof = reply.toBuilder()
                 .setMembershipIndex(MembershipHistory.getOriginIndex(membership))
                 .build();
         Replicator replicator = leader.getReplicator(peer);
         if (reply.getShutdownToken() != 0 && findCurrentShutdown(reply.getNode()) == null) {
             // This equals a late delivery of the announcement.
-            shutdownsByNode.put(reply.getNode(), new Shutdown(reply, group.log.getLastIndex()));
+            shutdownsByNode.put(
+                    reply.getNode(), new Shutdown(reply, group.getLog().getLastIndex()));
         }
         Shutdown shutdown = shutdownsByNode.get(proof.getNode());
-        long requiredIndex = group.state.commitIndex;
+        long requiredIndex = group.getHardState().commitIndex;
         if (proof.getShutdownToken() != 0) {
             if (shutdown == null || !shutdown.request().equals(reply)) {
                 return;
             }
-            requiredIndex = Math.max(requiredIndex, Math.min(shutdown.lastIndex(), group.log.getLastIndex()));
+            requiredIndex = Math.max(
+                    requiredIndex, Math.min(shutdown.lastIndex(), group.getLog().getLastIndex()));
         }
         if (canIssueProof()
                 && replacesAnswer(proof, membership)
@@ -176,26 +181,28 @@ public final class Revocation {
     }
 
     public void saveProof(RaftRevocation proof) {
-        if (!proof.equals(group.state.revocation)) {
+        if (!proof.equals(group.getHardState().revocation)) {
             LOG.info(
                     "node {} no longer needs node {} for a recovery of group {}",
                     host.nodeId,
                     proof.getNode(),
-                    group.id);
-            group.state.revocation = proof;
+                    group.getId());
+            group.getHardState().revocation = proof;
             group.saveState();
         }
     }
 
     private boolean hasProof(RaftRevocation request) {
-        return group.state.revocation.getShutdownToken() == request.getShutdownToken()
-                && isInForce(group.state.revocation, group.log.memberships.getLatest());
+        return group.getHardState().revocation.getShutdownToken() == request.getShutdownToken()
+                && isInForce(
+                        group.getHardState().revocation,
+                        group.getLog().memberships.getLatest());
     }
 
     /** After a removal, or among five voters, the revoked voter could recover without the answer of a survivor. */
     private boolean isInForce(RaftRevocation proof, RaftMembership membership) {
         return proof.getIncarnation() != 0
-                && proof.getIncarnation() == group.state.incarnations.get(proof.getNode())
+                && proof.getIncarnation() == group.getHardState().incarnations.get(proof.getNode())
                 && proof.getMembershipIndex() == MembershipHistory.getOriginIndex(membership)
                 && membership.getVotersCount() <= VOTER_COUNT + 1;
     }

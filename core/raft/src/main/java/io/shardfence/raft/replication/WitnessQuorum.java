@@ -5,7 +5,6 @@ import io.shardfence.protocol.wire.RaftMembership;
 import io.shardfence.protocol.wire.RaftWitnessReply;
 import io.shardfence.protocol.wire.RaftWitnessRequest;
 import io.shardfence.raft.context.HostContext;
-import io.shardfence.raft.host.RaftGroup;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -25,13 +24,13 @@ public final class WitnessQuorum {
     /** All of fewer voters need not include one that answers a recovery under the previous membership. */
     public static final int MIN_VOTER_COUNT = 3;
 
-    private final RaftGroup group;
+    private final ReplicationGroup group;
     private final HostContext host;
 
     /** The witnesses without which an operator made this replica go on, until they reply or another replica leads. */
     private final Set<Integer> waivedNodes = new TreeSet<>();
 
-    public WitnessQuorum(RaftGroup group, HostContext host) {
+    public WitnessQuorum(ReplicationGroup group, HostContext host) {
         this.group = group;
         this.host = host;
     }
@@ -48,7 +47,7 @@ public final class WitnessQuorum {
 
     public boolean hasWitnesses() {
         return group.isMembershipCommitted()
-                ? group.log.memberships.getLatest().getCommitWitnessesCount() > 0
+                ? group.getLog().memberships.getLatest().getCommitWitnessesCount() > 0
                 : !listWitnesses().isEmpty();
     }
 
@@ -93,8 +92,7 @@ public final class WitnessQuorum {
     public void onReply(int witness, long term, RaftWitnessReply reply) {
         waivedNodes.remove(witness);
         host.witnessStartIds.put(witness, reply.getStartId());
-        group.recovery.onWitnessReply(witness, reply);
-        group.election.onWitnessReply(witness, reply);
+        group.onWitnessReply(witness, reply);
         Leader leader = group.getLeaderRole();
         if (leader != null && term == group.getTerm() && reply.getRequestId() == leader.leadershipId) {
             leader.witnesses.onReply(witness, reply);
@@ -113,7 +111,7 @@ public final class WitnessQuorum {
 
     private List<RaftMembership> getActiveMemberships() {
         return group.isMembershipCommitted()
-                ? List.of(group.log.memberships.getLatest())
-                : group.log.memberships.getActive(group.state.commitIndex);
+                ? List.of(group.getLog().memberships.getLatest())
+                : group.getLog().memberships.getActive(group.getHardState().commitIndex);
     }
 }

@@ -5,7 +5,6 @@ import io.shardfence.protocol.wire.RaftWitnessRequest;
 import io.shardfence.raft.Quorums;
 import io.shardfence.raft.context.HostContext;
 import io.shardfence.raft.context.Stopwatch;
-import io.shardfence.raft.host.RaftGroup;
 import io.shardfence.raft.log.LogPosition;
 import io.shardfence.raft.log.Payloads;
 import java.util.ArrayList;
@@ -28,7 +27,7 @@ public final class WitnessReplicator {
     private static final long SILENCE_TIMEOUT_MS = 3_000;
 
     private final Leader leader;
-    private final RaftGroup group;
+    private final ReplicationGroup group;
     private final HostContext host;
     private final Map<Integer, Witness> witnesses = new TreeMap<>();
 
@@ -40,7 +39,7 @@ public final class WitnessReplicator {
     private boolean isHedgeScheduled;
     private boolean isVoterLate;
 
-    WitnessReplicator(Leader leader, RaftGroup group, HostContext host) {
+    WitnessReplicator(Leader leader, ReplicationGroup group, HostContext host) {
         this.leader = leader;
         this.group = group;
         this.host = host;
@@ -48,19 +47,19 @@ public final class WitnessReplicator {
 
     /** It precedes the leader's first entry, so the start ids that are known now hold for all its entries. */
     void start() {
-        group.witnessQuorum.listWitnesses().forEach(this::getWitness);
+        group.getWitnessQuorum().listWitnesses().forEach(this::getWitness);
     }
 
     long getWitnessedIndex() {
-        return group.witnessQuorum.getValue(leader::getCountedIndex, node -> getWitness(node).index);
+        return group.getWitnessQuorum().getValue(leader::getCountedIndex, node -> getWitness(node).index);
     }
 
     long getWitnessedReadSequence() {
-        return group.witnessQuorum.getValue(leader::getCountedReadSequence, node -> getWitness(node).readSequence);
+        return group.getWitnessQuorum().getValue(leader::getCountedReadSequence, node -> getWitness(node).readSequence);
     }
 
     boolean hasResponsiveQuorum() {
-        return group.witnessQuorum.isSatisfied(leader::isResponsive, this::isResponsive);
+        return group.getWitnessQuorum().isSatisfied(leader::isResponsive, this::isResponsive);
     }
 
     boolean isResponsive(int node) {
@@ -69,12 +68,13 @@ public final class WitnessReplicator {
     }
 
     void flush() {
-        if (!group.witnessQuorum.hasWitnesses()) {
+        if (!group.getWitnessQuorum().hasWitnesses()) {
             return;
         }
         isVoterLate = isVoterLate
-                && (group.witnessQuorum.getUnanimousValue(leader::getCountedIndex) < sentIndex
-                        || group.witnessQuorum.getUnanimousValue(leader::getCountedReadSequence) < sentReadSequence);
+                && (group.getWitnessQuorum().getUnanimousValue(leader::getCountedIndex) < sentIndex
+                        || group.getWitnessQuorum().getUnanimousValue(leader::getCountedReadSequence)
+                                < sentReadSequence);
         long index = getMajorityIndex();
         long readSequence = getMajorityReadSequence();
         if ((index <= sentIndex && readSequence <= sentReadSequence) || !awaitsWitness(index, readSequence)) {
@@ -103,7 +103,7 @@ public final class WitnessReplicator {
     /** Repeats a request that may have been lost. Returns whether another tick is needed. */
     boolean onTick() {
         boolean isWaiting =
-                group.witnessQuorum.hasWitnesses() && awaitsWitness(getMajorityIndex(), getMajorityReadSequence());
+                group.getWitnessQuorum().hasWitnesses() && awaitsWitness(getMajorityIndex(), getMajorityReadSequence());
         if (isWaiting && !isHedgeScheduled) {
             sendToWitnesses();
         }
@@ -112,7 +112,7 @@ public final class WitnessReplicator {
 
     /** Finds silent witnesses, and brings one that has restarted on an old or empty disk up to date. */
     public void onAudit() {
-        Set<Integer> nodes = group.witnessQuorum.listWitnesses();
+        Set<Integer> nodes = group.getWitnessQuorum().listWitnesses();
         nodes.addAll(examinedCandidates);
         witnesses.keySet().retainAll(nodes);
         sendRequest(nodes);
@@ -128,7 +128,7 @@ public final class WitnessReplicator {
             return;
         }
         LogPosition position = new LogPosition(reply.getEntryTerm(), reply.getEntryIndex());
-        if (!group.log.getLastPosition().isAtLeast(position)) {
+        if (!group.getLog().getLastPosition().isAtLeast(position)) {
             // It is of a history that an operator has given up, and only a position of a later term replaces it.
             group.campaignAboveTerm(group.getTerm() + 1);
             return;
@@ -138,13 +138,13 @@ public final class WitnessReplicator {
         witness.silence.reset();
         if (witness.startId != reply.getStartId()) {
             witness.startId = reply.getStartId();
-            witness.firstValidIndex = group.log.getLastIndex() + 1;
+            witness.firstValidIndex = group.getLog().getLastIndex() + 1;
         }
         if (position.term() == leader.leadershipId && position.index() >= witness.firstValidIndex) {
             witness.index = Math.max(witness.index, position.index());
             witness.readSequence = Math.max(witness.readSequence, reply.getReadSequence());
             leader.advanceCommitIndex();
-        } else if (group.log.getLastIndex() < witness.firstValidIndex
+        } else if (group.getLog().getLastIndex() < witness.firstValidIndex
                 && !leader.transfer.isActive()
                 && awaitsWitness(getMajorityIndex(), getMajorityReadSequence())) {
             leader.append(Payloads.NO_OP, null);
@@ -179,7 +179,7 @@ public final class WitnessReplicator {
     }
 
     private List<Integer> listCandidates() {
-        List<Integer> candidates = host.witnessCandidates.apply(group.id);
+        List<Integer> candidates = host.witnessCandidates.apply(group.getId());
         if (candidates.isEmpty() || group.getVoters().size() < WitnessQuorum.MIN_VOTER_COUNT) {
             return List.of();
         }
@@ -189,13 +189,14 @@ public final class WitnessReplicator {
     }
 
     private boolean awaitsWitness(long index, long readSequence) {
-        return index > group.state.commitIndex || (readSequence > 0 && readSequence > getWitnessedReadSequence());
+        return index > group.getHardState().commitIndex
+                || (readSequence > 0 && readSequence > getWitnessedReadSequence());
     }
 
     /** Returns 0 until a majority holds an entry of this term. */
     private long getMajorityIndex() {
-        long index =
-                Math.max(group.state.commitIndex, Quorums.getQuorumValue(group.getVoters(), leader::getCountedIndex));
+        long index = Math.max(
+                group.getHardState().commitIndex, Quorums.getQuorumValue(group.getVoters(), leader::getCountedIndex));
         return index >= leader.firstIndex ? index : 0;
     }
 
@@ -207,7 +208,7 @@ public final class WitnessReplicator {
         isVoterLate = true;
         sentIndex = getMajorityIndex();
         sentReadSequence = Math.max(sentReadSequence, getMajorityReadSequence());
-        sendRequest(group.witnessQuorum.listWitnesses());
+        sendRequest(group.getWitnessQuorum().listWitnesses());
     }
 
     private void sendRequest(Collection<Integer> nodes) {
@@ -217,19 +218,23 @@ public final class WitnessReplicator {
             witness.silence.measureMs(host.getNowMs());
         }
         long index = getMajorityIndex();
-        group.witnessQuorum.sendRequest(
-                nodes,
-                RaftWitnessRequest.newBuilder()
-                        .setRequestId(leader.leadershipId)
-                        .setImposesTerm(true)
-                        .setEntryIndex(index)
-                        .setEntryTerm(index == 0 ? 0 : leader.leadershipId)
-                        .setReadSequence(getMajorityReadSequence()));
+        group.getWitnessQuorum()
+                .sendRequest(
+                        nodes,
+                        RaftWitnessRequest.newBuilder()
+                                .setRequestId(leader.leadershipId)
+                                .setImposesTerm(true)
+                                .setEntryIndex(index)
+                                .setEntryTerm(index == 0 ? 0 : leader.leadershipId)
+                                .setReadSequence(getMajorityReadSequence()));
     }
 
     private Witness getWitness(int node) {
         return witnesses.computeIfAbsent(
-                node, unused -> new Witness(host.witnessStartIds.getOrDefault(node, 0L), group.log.getLastIndex() + 1));
+                node,
+                unused -> new Witness(
+                        host.witnessStartIds.getOrDefault(node, 0L),
+                        group.getLog().getLastIndex() + 1));
     }
 
     private static final class Witness {

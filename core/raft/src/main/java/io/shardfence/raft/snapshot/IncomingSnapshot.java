@@ -9,7 +9,6 @@ import io.shardfence.protocol.wire.RebuildWait;
 import io.shardfence.protocol.wire.TableFile;
 import io.shardfence.raft.RaftProbe;
 import io.shardfence.raft.context.HostContext;
-import io.shardfence.raft.host.RaftGroup;
 import io.shardfence.raft.log.StorageFormat;
 import io.shardfence.transfer.Fetch;
 import io.shardfence.transfer.FetchListener;
@@ -35,7 +34,7 @@ final class IncomingSnapshot {
 
     private static final long REFUSAL_RETRY_DELAY_MS = 100;
 
-    private final RaftGroup group;
+    private final SnapshotGroup group;
     private final HostContext host;
     private final RebuildSpaceCheck spaceCheck;
     private final Runnable onIngested;
@@ -60,13 +59,17 @@ final class IncomingSnapshot {
 
     /** {@code onIngested} runs after the last table is ingested. */
     IncomingSnapshot(
-            RaftRebuild record, RaftGroup group, HostContext host, RebuildSpaceCheck spaceCheck, Runnable onIngested) {
+            RaftRebuild record,
+            SnapshotGroup group,
+            HostContext host,
+            RebuildSpaceCheck spaceCheck,
+            Runnable onIngested) {
         this.record = record;
         this.group = group;
         this.host = host;
         this.spaceCheck = spaceCheck;
         this.onIngested = onIngested;
-        endKey = ByteString.copyFrom(StorageFormat.getGroupEnd(group.id));
+        endKey = ByteString.copyFrom(StorageFormat.getGroupEnd(group.getId()));
         sessionId = host.environment.random().nextLong();
         startTimeMs = host.getNowMs();
         lastProgressMs = startTimeMs;
@@ -82,7 +85,7 @@ final class IncomingSnapshot {
     }
 
     private boolean isPaused() {
-        return host.pausedRebuilds.contains(group.id);
+        return host.pausedRebuilds.contains(group.getId());
     }
 
     boolean isStalled() {
@@ -99,7 +102,7 @@ final class IncomingSnapshot {
     boolean isOutrunByWrites() {
         return allowance != null
                 && host.getNowMs() - lastProgressMs < THROTTLE_TIMEOUT_MS
-                && group.log.getUnappliedBytes() > allowance.getAllowedBytes()
+                && group.getLog().getUnappliedBytes() > allowance.getAllowedBytes()
                 && canFitRemainder();
     }
 
@@ -158,7 +161,7 @@ final class IncomingSnapshot {
         }
         lastReceivedByteCount = receivedByteCount;
         if (allowance != null) {
-            long loggedBytes = group.log.getUnappliedBytes();
+            long loggedBytes = group.getLog().getUnappliedBytes();
             allowance.recordProgress(receivedByteCount, loggedBytes, getWriteBudgetBytes());
             urgent |= loggedBytes > allowance.getAllowedBytes() / 2;
         }
@@ -202,7 +205,7 @@ final class IncomingSnapshot {
         if (record.getNextKey().equals(endKey)) {
             onIngested.run();
         } else if (!record.getNextKey().equals(previousKey)) {
-            group.applier.saveRecord(record);
+            group.getApplier().saveRecord(record);
             host.flusher.requestSoon();
             sendPull();
         }

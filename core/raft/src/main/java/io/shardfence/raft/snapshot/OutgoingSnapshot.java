@@ -9,7 +9,6 @@ import io.shardfence.protocol.wire.RaftSnapshotReply;
 import io.shardfence.protocol.wire.RaftSnapshotRequest;
 import io.shardfence.raft.context.HostContext;
 import io.shardfence.raft.context.Stopwatch;
-import io.shardfence.raft.host.RaftGroup;
 import io.shardfence.raft.log.StorageFormat;
 import io.shardfence.transfer.Pacer;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +25,7 @@ final class OutgoingSnapshot {
     final int node;
     final long id;
 
-    private final RaftGroup group;
+    private final SnapshotGroup group;
     private final HostContext host;
     private final RaftAppliedState state;
     private final SnapshotExporter exporter;
@@ -44,7 +43,8 @@ final class OutgoingSnapshot {
 
     private boolean closed;
 
-    private OutgoingSnapshot(RaftOutgoingSnapshot record, StoreSnapshot snapshot, RaftGroup group, HostContext host) {
+    private OutgoingSnapshot(
+            RaftOutgoingSnapshot record, StoreSnapshot snapshot, SnapshotGroup group, HostContext host) {
 
         this.group = group;
         this.host = host;
@@ -59,14 +59,15 @@ final class OutgoingSnapshot {
         lastProgressMs = lastHeardMs;
     }
 
-    static OutgoingSnapshot createSnapshot(int node, long id, boolean isProofOnly, RaftGroup group, HostContext host) {
-        group.applier.saveState();
+    static OutgoingSnapshot createSnapshot(
+            int node, long id, boolean isProofOnly, SnapshotGroup group, HostContext host) {
+        group.getApplier().saveState();
         RaftOutgoingSnapshot record = RaftOutgoingSnapshot.newBuilder()
-                .setGroup(group.id)
+                .setGroup(group.getId())
                 .setReceiver(node)
                 .setTransferId(id)
-                .setState(group.applier.getAppliedState())
-                .setRowByteCount(group.applier.getRowByteCount())
+                .setState(group.getApplier().getAppliedState())
+                .setRowByteCount(group.getApplier().getRowByteCount())
                 .build();
         OutgoingSnapshot outgoing =
                 new OutgoingSnapshot(record, openStoreSnapshot(record, isProofOnly, host), group, host);
@@ -79,7 +80,7 @@ final class OutgoingSnapshot {
     }
 
     static OutgoingSnapshot resumeSnapshot(
-            RaftOutgoingSnapshot record, StoreSnapshot checkpoint, RaftGroup group, HostContext host) {
+            RaftOutgoingSnapshot record, StoreSnapshot checkpoint, SnapshotGroup group, HostContext host) {
         OutgoingSnapshot outgoing = new OutgoingSnapshot(record, checkpoint, group, host);
         outgoing.durable = true;
         return outgoing;
@@ -114,7 +115,7 @@ final class OutgoingSnapshot {
                 || (stalled && host.appendedBytes - appendedBytesAtStart > writeBudgetBytes)
                 || (stalled && !group.getMembers().contains(node))
                 // A receiver that lacks space may have enough for the present rows.
-                || (stalled && group.applier.getRowByteCount() < rowByteCount - rowByteCount / 10)
+                || (stalled && group.getApplier().getRowByteCount() < rowByteCount - rowByteCount / 10)
                 || (exporter.isBlockedByFailure() && lackOfSpace.measureMs(nowMs) >= STALL_TIMEOUT_MS);
     }
 

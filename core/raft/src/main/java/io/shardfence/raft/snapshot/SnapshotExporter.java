@@ -10,7 +10,6 @@ import io.shardfence.protocol.wire.RaftSnapshotPage;
 import io.shardfence.protocol.wire.RaftSnapshotPull;
 import io.shardfence.raft.RaftProbe;
 import io.shardfence.raft.context.HostContext;
-import io.shardfence.raft.host.RaftGroup;
 import io.shardfence.raft.log.StorageFormat;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,7 +34,7 @@ final class SnapshotExporter {
     private static final int FALLBACK_GROWTH_FACTOR = 4;
     private static final int MAX_FALLBACK_PAGE_COUNT = 1 << 20;
 
-    private final RaftGroup group;
+    private final SnapshotGroup group;
     private final HostContext host;
     private final StoreSnapshot snapshot;
     private final Runnable onPageReady;
@@ -58,12 +57,12 @@ final class SnapshotExporter {
 
     private int nextFallbackPageCount = 1;
 
-    SnapshotExporter(RaftGroup group, HostContext host, StoreSnapshot snapshot, Runnable onPageReady) {
+    SnapshotExporter(SnapshotGroup group, HostContext host, StoreSnapshot snapshot, Runnable onPageReady) {
         this.group = group;
         this.host = host;
         this.snapshot = snapshot;
         this.onPageReady = onPageReady;
-        endKey = ByteString.copyFrom(StorageFormat.getGroupEnd(group.id));
+        endKey = ByteString.copyFrom(StorageFormat.getGroupEnd(group.getId()));
         receiverKey = endKey;
         splitKeys.add(endKey);
         StoreFiles files = snapshot.getFiles();
@@ -182,7 +181,7 @@ final class SnapshotExporter {
                 exportRows();
             } else {
                 // The export of the rows finds and reports a row that this check rejects.
-                files.exportFiles(getRange(), group.applier.createRowCheck(), this::onFilesExported);
+                files.exportFiles(getRange(), group.getApplier().createRowCheck(), this::onFilesExported);
             }
         }
 
@@ -208,14 +207,14 @@ final class SnapshotExporter {
         }
 
         private void exportRows() {
-            RowCheck check = group.applier.createRowCheck();
+            RowCheck check = group.getApplier().createRowCheck();
             boolean[] isIntact = {true};
             RowCheck recordingCheck = (key, value) -> isIntact[0] &= check.checkRow(key, value);
             snapshot.exportTable(
                     List.of(getRange()), 0, new byte[0], host.budget.tableBytes(), recordingCheck, export -> {
                         onRowsExported(export);
                         if (!isIntact[0]) {
-                            group.applier.reportDamagedRow();
+                            group.getApplier().reportDamagedRow();
                         }
                     });
         }

@@ -10,9 +10,9 @@ import io.shardfence.protocol.wire.RebuildStatus;
 import io.shardfence.protocol.wire.RebuildWait;
 import io.shardfence.raft.RaftProbe;
 import io.shardfence.raft.context.HostContext;
-import io.shardfence.raft.host.RaftGroup;
 import io.shardfence.raft.log.StorageFormat;
 import io.shardfence.raft.replication.Applier;
+import io.shardfence.raft.replication.RebuildProgress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * a later one that is durable on that member. The log goes on from the snapshot's index while the rows arrive, so no other
  * replica has to keep it. See journal/decisions/rebuild-by-tables.md.
  */
-public final class SnapshotReceiver {
+public final class SnapshotReceiver implements RebuildProgress {
     /** A pause or a burst of writes can outrun one transfer, which is no reason to slow the writes during the next. */
     private static final int MAX_UNTHROTTLED_TRANSFER_COUNT = 2;
 
@@ -37,7 +37,7 @@ public final class SnapshotReceiver {
 
     private static final long REPLY_TIMEOUT_MS = 2_000;
 
-    private final RaftGroup group;
+    private final SnapshotGroup group;
     private final HostContext host;
     private final RebuildSpaceCheck spaceCheck;
     private Phase phase = Phase.IDLE;
@@ -82,7 +82,7 @@ public final class SnapshotReceiver {
         PROVE_COPY
     }
 
-    public SnapshotReceiver(RaftGroup group, HostContext host, RaftRebuild storedRecord) {
+    public SnapshotReceiver(SnapshotGroup group, HostContext host, RaftRebuild storedRecord) {
         this.group = group;
         this.host = host;
         spaceCheck = new RebuildSpaceCheck(host);
@@ -92,19 +92,20 @@ public final class SnapshotReceiver {
     public void start() {
         if (record.getDeferred()) {
             group.requestFlush();
-        } else if (!group.applier.hasState()) {
+        } else if (!group.getApplier().hasState()) {
             host.hitProbe(RaftProbe.STARTED_WITHOUT_STATE);
             requestStartMs = host.getNowMs();
-            host.stateStore.deleteRange(record.getNextKey().toByteArray(), StorageFormat.getGroupEnd(group.id));
+            host.stateStore.deleteRange(record.getNextKey().toByteArray(), StorageFormat.getGroupEnd(group.getId()));
             startReceiving();
         }
     }
 
+    @Override
     public boolean needsSnapshot() {
-        return !group.applier.hasUsableState() || isBehindLog();
+        return !group.getApplier().hasUsableState() || isBehindLog();
     }
 
-    /** Returns whether the log was emptied in memory only, so that it must not be written. */
+    @Override
     public boolean isReplacingLog() {
         return replacingLog;
     }
@@ -113,9 +114,10 @@ public final class SnapshotReceiver {
         return snapshot != null && snapshot.isOutrunByWrites();
     }
 
+    @Override
     public RebuildStatus describeRebuild() {
         RebuildStatus.Builder status =
-                RebuildStatus.newBuilder().setGroup(group.id).setReason(getReason());
+                RebuildStatus.newBuilder().setGroup(group.getId()).setReason(getReason());
         if (phase == Phase.IDLE || phase == Phase.REQUESTING) {
             boolean queued = !hasFreeSlot() || getMaxRowByteCount() < Long.MAX_VALUE;
             return status.setWait(queued ? RebuildWait.REBUILD_WAIT_OTHER_REBUILDS : RebuildWait.REBUILD_WAIT_SOURCE)
@@ -133,6 +135,7 @@ public final class SnapshotReceiver {
                 .build();
     }
 
+    @Override
     public void onLogGap(long index) {
         missingIndex = Math.max(missingIndex, index);
         group.requestFlush();
@@ -141,6 +144,7 @@ public final class SnapshotReceiver {
         }
     }
 
+    @Override
     public void onLogMatch() {
         missingIndex = 0;
     }
@@ -163,7 +167,7 @@ public final class SnapshotReceiver {
             onOffer(reply);
         } else if (snapshot != null
                 && reply.hasState()
-                && (reply.getState().getIndex() != group.applier.getAppliedIndex()
+                && (reply.getState().getIndex() != group.getApplier().getAppliedIndex()
                         || reply.getState().getTerm() != group.getAppliedLeadershipId())) {
             // A delayed request has made a source that forgot the transfer take another snapshot under its id.
             abandonTransfer();
@@ -197,43 +201,49 @@ public final class SnapshotReceiver {
     }
 
     private boolean isBehindLog() {
-        return missingIndex > group.state.commitIndex || group.divergence.isConfirmed();
+        return missingIndex > group.getHardState().commitIndex
+                || group.getDivergence().isConfirmed();
     }
 
     private RebuildReason getReason() {
-        if (group.divergence.isConfirmed()) {
+        if (group.getDivergence().isConfirmed()) {
             return RebuildReason.REBUILD_REASON_DIVERGED_LOG;
-        } else if (!group.applier.hasState()) {
+        } else if (!group.getApplier().hasState()) {
             return record.getReason();
-        } else if (!group.applier.hasUsableState()) {
+        } else if (!group.getApplier().hasUsableState()) {
             return RebuildReason.REBUILD_REASON_UNUSABLE_STATE;
         }
-        return group.applier.getAppliedIndex() <= 1
+        return group.getApplier().getAppliedIndex() <= 1
                 ? RebuildReason.REBUILD_REASON_EMPTY_REPLICA
                 : RebuildReason.REBUILD_REASON_BEHIND_LOG;
     }
 
     /** Of all states the latest durable one is never discarded, because none is offered that is later still. */
     private long getRequiredIndex() {
-        if (group.divergence.isConfirmed()) {
-            return group.divergence.getRequiredIndex();
+        if (group.getDivergence().isConfirmed()) {
+            return group.getDivergence().getRequiredIndex();
         }
-        long index = Math.max(missingIndex, group.applier.getAppliedIndex() + (group.applier.hasState() ? 1 : 0));
-        return purpose == Purpose.PROVE_COPY ? Math.max(index, group.keptCommits.getOwnIndex()) : index;
+        long index = Math.max(
+                missingIndex,
+                group.getApplier().getAppliedIndex() + (group.getApplier().hasState() ? 1 : 0));
+        return purpose == Purpose.PROVE_COPY
+                ? Math.max(index, group.getKeptCommits().getOwnIndex())
+                : index;
     }
 
     /** Large snapshots arrive one after the other, which keeps the log that each accumulates short. */
     private long getMaxRowByteCount() {
         long tableBytes = host.budget.tableBytes();
         boolean busy = countActiveReceivers(other -> other.record.getRowByteCount() > tableBytes) > 0
-                || (group.applier.hasState()
-                        && host.groups.values().stream().anyMatch(other -> other.snapshotReceiver.hasPriority()));
+                || (group.getApplier().hasState()
+                        && group.listHostedGroups().stream()
+                                .anyMatch(other -> other.getSnapshotReceiver().hasPriority()));
         return busy && purpose != Purpose.ADVANCE_LOG ? tableBytes : Long.MAX_VALUE;
     }
 
     /** A replica whose transfer was abandoned goes before one that would have to discard its state too. */
     private boolean hasPriority() {
-        return !group.applier.hasState() && host.getNowMs() < priorityEndMs;
+        return !group.getApplier().hasState() && host.getNowMs() < priorityEndMs;
     }
 
     private boolean hasFreeSlot() {
@@ -242,12 +252,12 @@ public final class SnapshotReceiver {
 
     /** The offers of all groups must be valid at once, so their renewals cannot wait for each other. */
     private boolean isRenewingProof() {
-        return choosePurpose() == Purpose.PROVE_COPY && group.intactCopies.hasOffers();
+        return choosePurpose() == Purpose.PROVE_COPY && group.getIntactCopies().hasOffers();
     }
 
     private long countActiveReceivers(Predicate<SnapshotReceiver> filter) {
-        return host.groups.values().stream()
-                .map(other -> other.snapshotReceiver)
+        return group.listHostedGroups().stream()
+                .map(other -> other.getSnapshotReceiver())
                 .filter(other -> other.phase != Phase.IDLE && (other.snapshot == null || !other.snapshot.isStalled()))
                 .filter(filter)
                 .count();
@@ -258,17 +268,17 @@ public final class SnapshotReceiver {
         if (!needsSnapshot() || host.getNowMs() < nextRequestMs || !(hasFreeSlot() || isRenewingProof())) {
             return;
         }
-        if (host.storeDamaged && !group.recovery.hasEnoughAnswers()) {
+        if (host.storeDamaged && !group.getRecovery().hasEnoughAnswers()) {
             // The offer could come from a deposed leader, while the damaged stores alone have the later writes.
             return;
         }
         purpose = choosePurpose();
         List<Integer> nodes = new ArrayList<>(List.of(group.getLeader()));
-        nodes.addAll(purpose == Purpose.PROVE_COPY ? group.intactCopies.getVoters() : group.getMembers());
-        nodes.addAll(group.state.contacts);
+        nodes.addAll(purpose == Purpose.PROVE_COPY ? group.getIntactCopies().getVoters() : group.getMembers());
+        nodes.addAll(group.getHardState().contacts);
         // In a larger group two replicas could find two sources, and discard their unusable states together.
         boolean needsLeader = !host.storeDamaged
-                && group.applier.hasState()
+                && group.getApplier().hasState()
                 && !isBehindLog()
                 && group.getVoters().size() > 3
                 && group.getLeader() != host.nodeId;
@@ -276,7 +286,8 @@ public final class SnapshotReceiver {
                 .limit(needsLeader ? 1 : nodes.size())
                 .distinct()
                 .filter(node -> node != 0 && node != host.nodeId && isUsableSource(node))
-                .filter(node -> purpose != Purpose.PROVE_COPY || group.intactCopies.needsOffer(node))
+                .filter(node ->
+                        purpose != Purpose.PROVE_COPY || group.getIntactCopies().needsOffer(node))
                 .toList();
         if (sources.size() > 1 && host.getNowMs() < silentSourceExpiryMs) {
             // A source that refuses while it verifies its rows gives that up if it is not asked again soon.
@@ -331,7 +342,7 @@ public final class SnapshotReceiver {
      * long, and beside an absent voter the group acknowledges no write until this replica accepts entries again.
      */
     private Purpose choosePurpose() {
-        Applier applier = group.applier;
+        Applier applier = group.getApplier();
         if (host.storeDamaged) {
             return host.hasKeptStores() && isBehindLog() ? Purpose.ADVANCE_LOG : Purpose.PROVE_COPY;
         } else if (applier.isDamaged()) {
@@ -349,13 +360,13 @@ public final class SnapshotReceiver {
         if (!needsSnapshot()
                 || purpose != choosePurpose()
                 || index < getRequiredIndex()
-                || !group.divergence.acceptsSnapshot(offer.getState())
+                || !group.getDivergence().acceptsSnapshot(offer.getState())
                 || offer.getRowByteCount() > getMaxRowByteCount()) {
             abandonTransfer();
             return;
         }
         if (purpose == Purpose.PROVE_COPY) {
-            group.intactCopies.recordOffer(record.getSource(), offer.getState());
+            group.getIntactCopies().recordOffer(record.getSource(), offer.getState());
             abandonTransfer();
             return;
         }
@@ -363,7 +374,7 @@ public final class SnapshotReceiver {
         record = record.toBuilder()
                 .setReason(getReason())
                 .setDeferred(purpose == Purpose.ADVANCE_LOG)
-                .setNextKey(ByteString.copyFrom(StorageFormat.getGroupPrefix(group.id)))
+                .setNextKey(ByteString.copyFrom(StorageFormat.getGroupPrefix(group.getId())))
                 .setRowByteCount(offer.getRowByteCount())
                 .setWriteBudgetBytes(offer.getWriteBudgetBytes())
                 .build();
@@ -371,7 +382,7 @@ public final class SnapshotReceiver {
                 "node {} {} group {} from node {}: index={} estimated_bytes={} reason={}",
                 host.nodeId,
                 record.getDeferred() ? "keeps its rows, and resumes the log of" : "rebuilds",
-                group.id,
+                group.getId(),
                 record.getSource(),
                 index,
                 record.getRowByteCount(),
@@ -380,20 +391,20 @@ public final class SnapshotReceiver {
             // A state machine leads a term at most once.
             group.forgetLeader();
         }
-        group.election.closeBallots();
-        group.snapshotSender.closeAll();
+        group.closeBallots();
+        group.closeOutgoingSnapshots();
         missingIndex = Math.min(missingIndex, index);
         // A salvage must not take the rows of a lost history.
-        boolean retainsRows = record.getDeferred() && !group.divergence.isConfirmed();
-        replacingLog = group.applier.discardState(offer.getState(), retainsRows);
-        group.applier.saveRecord(record);
+        boolean retainsRows = record.getDeferred() && !group.getDivergence().isConfirmed();
+        replacingLog = group.getApplier().discardState(offer.getState(), retainsRows);
+        group.getApplier().saveRecord(record);
         runWhenFlushed(this::onStateDiscarded);
     }
 
     private void onStateDiscarded() {
         if (replacingLog) {
             replacingLog = false;
-            group.log.resetStore();
+            group.getLog().resetStore();
             group.saveState();
             group.onLogDurable();
         } else {
@@ -417,14 +428,18 @@ public final class SnapshotReceiver {
     private void installSnapshot() {
         endTransfer(Phase.INSTALLING);
         spaceCheck.reset();
-        group.applier.saveRecord(null);
+        group.getApplier().saveRecord(null);
         runWhenFlushed(() -> {
-            LOG.info("node {} has rebuilt group {} in {} ms", host.nodeId, group.id, host.getNowMs() - requestStartMs);
+            LOG.info(
+                    "node {} has rebuilt group {} in {} ms",
+                    host.nodeId,
+                    group.getId(),
+                    host.getNowMs() - requestStartMs);
             host.hitProbe(RaftProbe.SNAPSHOT_INSTALLED);
             phase = Phase.IDLE;
             attemptCount = 0;
-            group.applier.openMachine();
-            group.follower.requestReply();
+            group.getApplier().openMachine();
+            group.getFollower().requestReply();
         });
     }
 
@@ -433,7 +448,7 @@ public final class SnapshotReceiver {
             LOG.info(
                     "node {} abandons the snapshot of group {} from node {}",
                     host.nodeId,
-                    group.id,
+                    group.getId(),
                     record.getSource());
             host.hitProbe(RaftProbe.SNAPSHOT_ABANDONED);
             priorityEndMs = host.getNowMs() + OFFER_TIMEOUT_MS;

@@ -9,9 +9,9 @@ import io.shardfence.protocol.wire.RaftSnapshotReply;
 import io.shardfence.protocol.wire.RaftSnapshotRequest;
 import io.shardfence.raft.RaftProbe;
 import io.shardfence.raft.context.HostContext;
-import io.shardfence.raft.host.RaftGroup;
 import io.shardfence.raft.log.Payloads;
 import io.shardfence.raft.replication.Leader;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -20,31 +20,36 @@ import java.util.TreeMap;
 public final class SnapshotSender {
     private static final int MAX_ACTIVE_GROUPS_PER_HOST = 4;
 
-    private final RaftGroup group;
+    private final SnapshotGroup group;
     private final HostContext host;
     private final SourceVerifier verifier;
     private final Map<Integer, OutgoingSnapshot> snapshots = new TreeMap<>();
 
-    public SnapshotSender(RaftGroup group, HostContext host) {
+    public SnapshotSender(SnapshotGroup group, HostContext host) {
         this.group = group;
         this.host = host;
         verifier = new SourceVerifier(group, host);
     }
 
     /** Resumes a transfer of an earlier process, unless the group no longer has that state or a later one. */
-    public static void resumeTransfer(HostContext host, ByteString label, StoreSnapshot checkpoint) {
+    public static void resumeTransfer(
+            HostContext host,
+            Int2ObjectMap<? extends SnapshotGroup> groups,
+            ByteString label,
+            StoreSnapshot checkpoint) {
         RaftOutgoingSnapshot record = Protos.parse(RaftOutgoingSnapshot.parser(), label.toByteArray());
-        RaftGroup group = host.groups.get(record.getGroup());
+        SnapshotGroup group = groups.get(record.getGroup());
         if (group == null
-                || !group.applier.hasUsableState()
-                || group.applier.getAppliedIndex() < record.getState().getIndex()
-                || group.snapshotSender.snapshots.containsKey(record.getReceiver())) {
+                || !group.getApplier().hasUsableState()
+                || group.getApplier().getAppliedIndex() < record.getState().getIndex()
+                || group.getSnapshotSender().snapshots.containsKey(record.getReceiver())) {
             checkpoint.close();
             return;
         }
         host.hitProbe(RaftProbe.SNAPSHOT_RESUMED_BY_SOURCE);
-        group.snapshotSender.snapshots.put(
-                record.getReceiver(), OutgoingSnapshot.resumeSnapshot(record, checkpoint, group, host));
+        group.getSnapshotSender()
+                .snapshots
+                .put(record.getReceiver(), OutgoingSnapshot.resumeSnapshot(record, checkpoint, group, host));
         group.requestFlush();
     }
 
@@ -73,7 +78,7 @@ public final class SnapshotSender {
             return verifier.onTick();
         }
         for (OutgoingSnapshot snapshot : List.copyOf(snapshots.values())) {
-            if (snapshot.isExpired() || !group.applier.hasUsableState()) {
+            if (snapshot.isExpired() || !group.getApplier().hasUsableState()) {
                 closeSnapshot(snapshot.node);
                 sendEnd(snapshot.node, snapshot.id);
             } else {
@@ -91,7 +96,7 @@ public final class SnapshotSender {
     /** One snapshot of a group at a time gives it another whole replica soonest. */
     private boolean admitRequest(int node, RaftSnapshotOpen open) {
         Leader leader = group.getLeaderRole();
-        if (leader != null && open.getRequiredIndex() == group.log.getLastIndex() + 1 && !group.isTransferring()) {
+        if (leader != null && open.getRequiredIndex() == group.getLog().getLastIndex() + 1 && !group.isTransferring()) {
             // The replica of an idle group is as far as this one, and discards its state only for a later one.
             leader.append(Payloads.NO_OP, null);
         }
@@ -100,17 +105,18 @@ public final class SnapshotSender {
             // The receiver ends it if it has forgotten it. This request may also be the outdated one.
             earlier.sendReply();
         }
-        return group.applier.hasUsableState()
-                && (!open.getRequiresRecoveredSource() || group.recovery.hasAppliedRecoveredLog())
+        return group.getApplier().hasUsableState()
+                && (!open.getRequiresRecoveredSource() || group.getRecovery().hasAppliedRecoveredLog())
                 && (!open.getRequiresVerifiedSource() || requestVerification())
-                && group.applier.getAppliedIndex() >= open.getRequiredIndex()
-                && group.applier.getRowByteCount() <= open.getMaxRowByteCount()
+                && group.getApplier().getAppliedIndex() >= open.getRequiredIndex()
+                && group.getApplier().getRowByteCount() <= open.getMaxRowByteCount()
                 && earlier == null
                 && !isActive()
                 && !host.isDiskHung()
                 && (isProofOnly(open)
-                        || host.groups.values().stream()
-                                        .filter(other -> other.snapshotSender.isActive())
+                        || group.listHostedGroups().stream()
+                                        .filter(other ->
+                                                other.getSnapshotSender().isActive())
                                         .count()
                                 < MAX_ACTIVE_GROUPS_PER_HOST);
     }

@@ -5,7 +5,6 @@ import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.RowCheck;
 import io.shardfence.protocol.env.StoreSnapshot;
 import io.shardfence.raft.context.HostContext;
-import io.shardfence.raft.host.RaftGroup;
 import io.shardfence.raft.log.StorageFormat;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -23,7 +22,7 @@ final class SourceVerifier {
     private static final long IDLE_TIMEOUT_MS = 10_000;
 
     private final HostContext host;
-    private final RaftGroup group;
+    private final SnapshotGroup group;
     private final ArrayDeque<KeyRange> unreadRanges = new ArrayDeque<>();
     /** Those of the running scans. */
     private final List<StoreSnapshot> snapshots = new ArrayList<>();
@@ -38,7 +37,7 @@ final class SourceVerifier {
         VERIFIED
     }
 
-    SourceVerifier(RaftGroup group, HostContext host) {
+    SourceVerifier(SnapshotGroup group, HostContext host) {
         this.group = group;
         this.host = host;
     }
@@ -70,14 +69,14 @@ final class SourceVerifier {
     }
 
     private void splitState() {
-        byte[] prefix = StorageFormat.getGroupPrefix(group.id);
+        byte[] prefix = StorageFormat.getGroupPrefix(group.getId());
         byte[] startKey = prefix;
-        for (byte[] machineKey : group.applier.listSplitKeys()) {
+        for (byte[] machineKey : group.getApplier().listSplitKeys()) {
             byte[] key = StoreSnapshot.replacePrefix(machineKey, 0, prefix);
             unreadRanges.add(new KeyRange(startKey, key));
             startKey = key;
         }
-        unreadRanges.add(new KeyRange(startKey, StorageFormat.getGroupEnd(group.id)));
+        unreadRanges.add(new KeyRange(startKey, StorageFormat.getGroupEnd(group.getId())));
     }
 
     private void startScans() {
@@ -93,13 +92,13 @@ final class SourceVerifier {
     private void scanPage(KeyRange range) {
         StoreSnapshot snapshot = host.stateStore.openSnapshot(range);
         snapshots.add(snapshot);
-        PageCheck check = new PageCheck(group.applier.createRowCheck());
+        PageCheck check = new PageCheck(group.getApplier().createRowCheck());
         snapshot.scanRows(List.of(range), 0, check, nextKey -> {
             snapshots.remove(snapshot);
             snapshot.close();
             if (!check.isIntact) {
                 reset();
-                group.applier.reportDamagedRow();
+                group.getApplier().reportDamagedRow();
                 return;
             } else if (nextKey != null) {
                 unreadRanges.addFirst(new KeyRange(nextKey, range.end()));

@@ -11,7 +11,7 @@ import io.shardfence.protocol.wire.HistoryStatus;
 import io.shardfence.protocol.wire.RecoveryMessage;
 import io.shardfence.protocol.wire.ServerSurvey;
 import io.shardfence.protocol.wire.Topology;
-import io.shardfence.raft.recovery.ShutdownTokens;
+import io.shardfence.raft.context.ShutdownTokens;
 import io.shardfence.shard.context.ServerContext;
 import java.util.Map;
 import java.util.TreeMap;

@@ -1,9 +1,9 @@
-package io.shardfence.raft.log;
+package io.shardfence.raft.replication;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.raft.RaftProbe;
 import io.shardfence.raft.context.HostContext;
-import io.shardfence.raft.host.RaftGroup;
+import io.shardfence.raft.log.RaftLog;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +13,7 @@ public final class EntryReader {
     /** Longer than it takes a leader with a hung disk to hand over, if it can. */
     private static final long HANG_TIMEOUT_MS = 4_000;
 
-    private final RaftGroup group;
+    private final ReplicationGroup group;
     private final HostContext host;
     private final Runnable onRead;
     private List<ByteString> payloads = List.of();
@@ -23,7 +23,7 @@ public final class EntryReader {
     private long readStartMs;
 
     /** {@code onRead} runs when {@link #findPayload} is worth calling again. */
-    public EntryReader(RaftGroup group, HostContext host, Runnable onRead) {
+    public EntryReader(ReplicationGroup group, HostContext host, Runnable onRead) {
         this.group = group;
         this.host = host;
         this.onRead = onRead;
@@ -31,7 +31,7 @@ public final class EntryReader {
 
     /** Returns the payload of an entry in the log, or null while it is being read. */
     public @Nullable ByteString findPayload(long index) {
-        RaftLog log = group.log;
+        RaftLog log = group.getLog();
         if (index >= firstIndex
                 && index < firstIndex + payloads.size()
                 && truncationCount == log.getTruncationCount()) {
@@ -61,11 +61,12 @@ public final class EntryReader {
         reading = true;
         readStartMs = host.getNowMs();
         firstIndex = index;
-        truncationCount = group.log.getTruncationCount();
-        host.logStore.readEntries(group.id, index, host.options.limits().windowBytes() / READS_PER_WINDOW, read -> {
-            reading = false;
-            payloads = read;
-            onRead.run();
-        });
+        truncationCount = group.getLog().getTruncationCount();
+        host.logStore.readEntries(
+                group.getId(), index, host.options.limits().windowBytes() / READS_PER_WINDOW, read -> {
+                    reading = false;
+                    payloads = read;
+                    onRead.run();
+                });
     }
 }

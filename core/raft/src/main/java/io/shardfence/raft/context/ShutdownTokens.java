@@ -1,4 +1,4 @@
-package io.shardfence.raft.recovery;
+package io.shardfence.raft.context;
 
 import io.shardfence.protocol.wire.DiskStatus;
 import io.shardfence.protocol.wire.TokenRedemption;
@@ -72,7 +72,7 @@ public final class ShutdownTokens {
         return isUsed;
     }
 
-    void addStoredToken(long token) {
+    public void addStoredToken(long token) {
         if (token != 0 && !redemptions.containsKey(token)) {
             redemptions.put(
                     token,
@@ -84,12 +84,12 @@ public final class ShutdownTokens {
     }
 
     /** Redeems a peer's {@code token}, and returns whether no start can use it any more. All cancellations share one start id. */
-    boolean cancelToken(long token) {
+    public boolean cancelToken(long token) {
         redemptions.putIfAbsent(token, refuseIfForeign(createCancellation(token).build()));
         return getStatus(token) == DiskStatus.DISK_STATUS_TOKEN_GRANTED;
     }
 
-    DiskStatus getStatus(long token) {
+    public DiskStatus getStatus(long token) {
         TokenRedemption redemption = redemptions.get(token);
         if (redemption == null) {
             return DiskStatus.DISK_STATUS_UNPROVED;

@@ -1,8 +1,7 @@
-package io.shardfence.raft.recovery;
+package io.shardfence.raft.context;
 
 import io.shardfence.protocol.wire.RaftMembership;
 import io.shardfence.raft.GrowthEvidence;
-import io.shardfence.raft.context.HostContext;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -28,7 +27,7 @@ public final class SoleVoterCheck {
     }
 
     /** Returns the nodes that may be voters by now, or nothing if the other voters of {@code membership} would know of a change. */
-    Set<Integer> listPossibleVoters(RaftMembership membership) {
+    public Set<Integer> listPossibleVoters(RaftMembership membership) {
         Set<Integer> nodes = new TreeSet<>(membership.getNextVotersList());
         if (evidence != null && mayBeSoleVoter(membership)) {
             nodes.add(host.nodeId);
@@ -38,7 +37,7 @@ public final class SoleVoterCheck {
         return nodes;
     }
 
-    List<Integer> listMissingWitnesses(RaftMembership membership) {
+    public List<Integer> listMissingWitnesses(RaftMembership membership) {
         return evidence != null && mayBeSoleVoter(membership) ? evidence.listMissingWitnesses() : List.of();
     }
 
@@ -58,7 +57,7 @@ public final class SoleVoterCheck {
     }
 
     /** A founder does not listen. It waits for the witnesses, because its disk may have been wiped after the growth. */
-    boolean allowsRecovery(RaftMembership membership, boolean isFounder, Set<Integer> answeredNodes) {
+    public boolean allowsRecovery(RaftMembership membership, boolean isFounder, Set<Integer> answeredNodes) {
         Set<Integer> nodes = listPossibleVoters(membership);
         RaftMembership possible =
                 RaftMembership.newBuilder().addAllVoters(nodes).build();

@@ -1,4 +1,4 @@
-package io.shardfence.raft.host;
+package io.shardfence.raft.context;
 
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.LogStore;
@@ -6,7 +6,6 @@ import io.shardfence.protocol.wire.RaftHardState;
 import io.shardfence.protocol.wire.RaftMessage;
 import io.shardfence.protocol.wire.RaftWitnessReply;
 import io.shardfence.protocol.wire.RaftWitnessRequest;
-import io.shardfence.raft.context.HostContext;
 import io.shardfence.raft.log.HardState;
 import io.shardfence.raft.log.Incarnations;
 import io.shardfence.raft.log.LogPosition;
@@ -40,16 +39,16 @@ public final class WitnessStore {
         this.host = host;
     }
 
-    static boolean isWitnessRecord(LogStore.RecoveredLog stored) {
+    public static boolean isWitnessRecord(LogStore.RecoveredLog stored) {
         return stored.group() >= LOG_ID_OFFSET;
     }
 
-    void restoreRecord(LogStore.RecoveredLog stored) {
+    public void restoreRecord(LogStore.RecoveredLog stored) {
         records.put(stored.group() - LOG_ID_OFFSET, new WitnessRecord(HardState.decode(stored.metadata())));
     }
 
     /** Deletes the records of the groups that match {@code filter}. A witness without a position vouches for nothing. */
-    void deleteRecords(IntPredicate filter) {
+    public void deleteRecords(IntPredicate filter) {
         for (int group : List.copyOf(records.keySet())) {
             if (filter.test(group)) {
                 records.remove(group);
@@ -60,7 +59,7 @@ public final class WitnessStore {
         }
     }
 
-    void onRequest(int peer, RaftMessage message) {
+    public void onRequest(int peer, RaftMessage message) {
         int group = message.getGroup();
         if (group < 0 || group > StorageFormat.MAX_GROUP) {
             return;

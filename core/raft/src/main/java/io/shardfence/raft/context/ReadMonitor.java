@@ -1,7 +1,4 @@
-package io.shardfence.raft.host;
-
-import io.shardfence.raft.context.HostContext;
-import io.shardfence.raft.context.LogSyncer;
+package io.shardfence.raft.context;
 
 /** Detects a disk that does not answer the state store's reads, whether or not it still syncs the log. */
 public final class ReadMonitor {
@@ -27,7 +24,7 @@ public final class ReadMonitor {
         if (hung != (host.getNowMs() - firstSeenMs >= LogSyncer.DISK_HANG_TIMEOUT_MS)) {
             hung = !hung;
             // An idle group gets no tick, and so would not hand over.
-            host.groups.values().forEach(RaftGroup::requestFlush);
+            host.groups.values().forEach(HostedGroup::requestFlush);
         }
     }
 }
