@@ -120,7 +120,7 @@ class RetentionTest {
         long loggedBytes = 600;
 
         for (int receivedBytes = 1_000; receivedBytes <= 10_000; receivedBytes += 1_000) {
-            allowance.recordProgress(receivedBytes, loggedBytes, 1_000);
+            allowance.recordProgress(receivedBytes, loggedBytes, 1_000, receivedBytes);
             assertThat(allowance.getAllowedBytes()).isEqualTo(loggedBytes + 15);
             loggedBytes = allowance.getAllowedBytes();
         }

@@ -335,6 +335,18 @@ class SnapshotTest {
         assertThat(cluster.getReplica(3).applier.hasState()).isTrue();
     }
 
+    /** A burst of writes passes at each release of the throttle. Only the first two transfers throttle nothing. */
+    @ParameterizedTest
+    @ValueSource(longs = {600, 150})
+    void newMemberJoinsAlthoughItsTransferIsFarSlowerThanTheWrites(long bytesPerSecond) {
+        TestCluster cluster = createWithOutrunNewMember();
+        cluster.getNode(3).host.getPacer().setRateLimit(bytesPerSecond);
+
+        cluster.scheduler.waitUntil(() -> cluster.getReplica(1).getVoters().contains(3), 10 * TestCluster.TIMEOUT_MS);
+
+        assertThat(cluster.getProbeCount(RaftProbe.SNAPSHOT_ABANDONED)).isEqualTo(2);
+    }
+
     /** The split keys arrive during the transfer, or long after an export's timeout. */
     @ParameterizedTest
     @ValueSource(longs = {5_500, 600_000})

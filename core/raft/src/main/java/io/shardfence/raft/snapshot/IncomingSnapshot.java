@@ -162,7 +162,7 @@ final class IncomingSnapshot {
         lastReceivedByteCount = receivedByteCount;
         if (allowance != null) {
             long loggedBytes = group.getLog().getUnappliedBytes();
-            allowance.recordProgress(receivedByteCount, loggedBytes, getWriteBudgetBytes());
+            allowance.recordProgress(receivedByteCount, loggedBytes, getWriteBudgetBytes(), host.getNowMs());
             urgent |= loggedBytes > allowance.getAllowedBytes() / 2;
         }
         if (urgent && !isStalled()) {

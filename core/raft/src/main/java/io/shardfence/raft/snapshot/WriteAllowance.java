@@ -11,9 +11,16 @@ public final class WriteAllowance {
     /** Released over a whole transfer even if the target was passed. */
     private static final double MIN_GRADUAL_FRACTION = 0.1;
 
+    /** Within this time the leader learns that the allowance is exceeded again, after it has begun to admit writes. */
+    private static final long BURST_DURATION_MS = 500;
+
     private final long totalByteCount;
     private double allowedBytes;
     private long receivedByteCount;
+    /** The logged bytes up to which an excess is a deficit, or has raised {@link #allowedBytes} already. */
+    private long accountedBytes;
+
+    private long burstEndMs = Long.MIN_VALUE;
 
     /** {@code totalByteCount} estimates the snapshot's size, and must be positive. */
     public WriteAllowance(long budgetBytes, long totalByteCount, long receivedByteCount) {
@@ -26,17 +33,24 @@ public final class WriteAllowance {
         return (long) allowedBytes;
     }
 
-    /** Bytes that were logged beyond the allowance lower the later pace, and are not owed at once. */
-    public void recordProgress(long newReceivedByteCount, long loggedBytes, long budgetBytes) {
+    /**
+     * The burst that follows each release of the throttle is a deficit, which later progress must cover before the next release.
+     * Any other excess, as from a stall, only lowers the later pace, because it could stop writes for most of the transfer.
+     */
+    public void recordProgress(long newReceivedByteCount, long loggedBytes, long budgetBytes, long nowMs) {
+        accountedBytes = nowMs < burstEndMs ? loggedBytes : accountedBytes;
         long stepBytes = newReceivedByteCount - receivedByteCount;
         if (stepBytes > 0) {
-            allowedBytes = Math.max(allowedBytes, (double) loggedBytes);
+            boolean wasExceeded = loggedBytes > allowedBytes;
+            allowedBytes += Math.max(0, loggedBytes - Math.max(allowedBytes, (double) accountedBytes));
+            accountedBytes = loggedBytes;
             double remainingBytes = Math.max(stepBytes, totalByteCount - receivedByteCount);
             allowedBytes += stepBytes
                     * Math.max(
                             (TARGET_FRACTION * budgetBytes - allowedBytes) / remainingBytes,
                             MIN_GRADUAL_FRACTION * budgetBytes / totalByteCount);
             receivedByteCount = newReceivedByteCount;
+            burstEndMs = wasExceeded && loggedBytes <= allowedBytes ? nowMs + BURST_DURATION_MS : burstEndMs;
         }
     }
 }
