@@ -24,10 +24,20 @@ A server that still reached some peers was not repaired, even if one of its repl
 Each shard's leader now reports for how long it has had no two-way link with a member. After the repair timeout, and at least 10 s, `UnreachableReplicas` has that one replica replaced as if its server were lost.
 The leader measures the time because the coordinators' leader may change every 3 s, and a timer there would never expire. At most 8 shards are repaired in this way at a time, since a split of the network cuts off a replica of most.
 
-The planner does not know the links, so the successor can be cut off too, and evenness can later choose the same server again. Either is replaced after another timeout, while the shard keeps its voters.
+The planner does not know the links, so the successor can be cut off too. It is replaced after another timeout, while the shard keeps its voters.
 Barring such a server from new replicas for a while was rejected by reasoning: if the fault is the leader's, healthy servers are barred, and in a small cluster that blocks real repairs.
 
-**Open, as partition-2.** If the leader reaches only one follower and no other server, the repair replaces the wrong replica, and never ends: in a simulation of five servers it chose a new successor every 20 s, the repair timeout,
-for 15 minutes. No row is copied or lost, but the shard has no spare until the links heal. The planner would have to replace the leader's own replica. `shardWhoseLeaderReachesOnlyOneFollowerGetsASpare` is expected to fail.
+## partition-2: a leader that reaches only one follower
 
-**Tests.** `replicaThatReachesNoPeerIsRepairedWhileItsServerKeepsTheOthers`, `StalledServerTest.serverThatReachesOnlyTheCoordinatorsIsRepaired`, `serverWithOneWayLinksGetsNoReplicaUntilTheyHeal` and `noServerIsRepairedIfAllLinksBetweenServersAreCut`.
+The repair replaced the wrong replica, and never ended: in a simulation of five servers it chose a new successor every 20 s, the repair timeout, for 15 minutes. That had four causes.
+
+| Cause | Fix |
+|---|---|
+| The two least loaded servers took turns as successors | The topology lists the servers that a change has given up until it ends. Each other server is tried before one of them. |
+| Only the far end of a cut link was replaced | The leader's own replica is, once two working servers have failed with it and a follower hears the second. That leader hands over. |
+| With commit witnesses such a leader has no quorum. The follower took over, and handed back to the preferred leader every 3 s, for ever. No timer lasted for a timeout. | A preferred leader with a cut link to a voter gets one attempt, until that link heals. |
+| A cut link between two followers was reported and never repaired | The leader times it, and selects the end that suspects more peers. After a tie the older voter goes, so a wrong choice costs one copy. |
+
+The third was hidden by the test that was expected to fail: it failed for this new reason since commit witnesses exist.
+
+**Tests.** `shardWhoseLeaderReachesOnlyOneFollowerGetsASpare`, `repairTriesEachSuccessorInTurn`, `replicaThatReachesNoPeerIsRepairedWhileItsServerKeepsTheOthers`, `StalledServerTest.serverThatReachesOnlyTheCoordinatorsIsRepaired`, `serverWithOneWayLinksGetsNoReplicaUntilTheyHeal` and `noServerIsRepairedIfAllLinksBetweenServersAreCut`.

@@ -7,7 +7,7 @@ A model that wrote none of this code read it, ran it, and reviewed the changes o
 | Finding | State |
 |---|---|
 | [Lookups missed rows with two copies of RocksDB](../bugs/two-copies-of-rocksdb.md) | Fixed |
-| A throttled rebuild can start over for ever | Open, see below |
+| A throttled rebuild can start over for ever | Fixed, see below |
 | `Cluster.find_pid` of the regression cases matched a node's name only. Outside a PID namespace it made this check pause a server of another cluster. | It matches the cluster file too |
 
 ### A throttled rebuild can start over for ever
@@ -17,7 +17,10 @@ If those alone fill the log's budget before the transfer ends, it starts over, e
 
 To see it, set `FakeStoreFiles.CHANGE_ODDS` to 4 and run `SnapshotTest.newMemberJoinsAlthoughWritesOutranItsFirstTransfer`: 66 attempts in 400 simulated seconds, and none ends. With today's value its last attempt has logged 32,754 of 32,768 bytes shortly before its end.
 
-Forgiving nothing beyond the target would end the loop, but could then refuse nearly all writes for the rest of a long transfer. That was not built. It was not tried on real processes, whose budget is far larger.
+Forgiving nothing beyond the target would end the loop, but could then refuse nearly all writes for the rest of a long transfer. So only the burst within 500 ms of a release of the throttle is now a deficit, and the excess of a stall is still forgiven.
+`newMemberJoinsAlthoughItsTransferIsFarSlowerThanTheWrites` never ended without that, and now ends in its first throttled attempt. It was not tried on real processes, whose budget is far larger.
+
+A wrong guess: that so slow a transfer also seems stalled between its pieces, and so needs a growing timeout. Under the operator's rate the pieces shrink, and the test passed at 50 bytes a second.
 
 ## Read, without a finding
 

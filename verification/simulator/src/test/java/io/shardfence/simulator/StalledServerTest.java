@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.checker.OperationType;
 import io.shardfence.fakes.Commands;
-import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.Settings;
 import io.shardfence.protocol.wire.Topology;
@@ -14,6 +13,7 @@ import io.shardfence.simulator.cluster.RuleSet;
 import io.shardfence.simulator.cluster.SimulatedCluster;
 import io.shardfence.simulator.cluster.SimulatedNode;
 import io.shardfence.simulator.fault.NodeFaults;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,9 +25,8 @@ class StalledServerTest {
     private static final int KEY_COUNT = 100;
     private static final long FAULT_DURATION_MS = 100 * Simulation.PROGRESS_TIMEOUT_MS;
 
-    private final Simulation simulation =
-            new Simulation(1, ClusterShape.createStopped(5, 10, 20, 10, 8), RuleSet.PRODUCTION, KEY_COUNT);
-    private final SimulatedCluster cluster = simulation.getCluster();
+    private Simulation simulation = createSimulation(5);
+    private SimulatedCluster cluster = simulation.getCluster();
 
     private enum Fault {
         DISK_HANG,
@@ -145,24 +144,55 @@ class StalledServerTest {
         simulation.checkHistory();
     }
 
-    /** The follower that the leader reaches could lead instead, and reaches every server. See journal/bugs/partition-1.md. */
-    @Test
-    void shardWhoseLeaderReachesOnlyOneFollowerGetsASpare() {
-        startCluster(10_000);
-        List<Integer> replicas = cluster.getTopology().getShards(0).getReplicasList();
-        for (SimulatedNode server : listServers()) {
-            if (!replicas.subList(0, 2).contains(server.getId())) {
-                cluster.getNetwork().blockLink(replicas.get(0), server.getId());
-                cluster.getNetwork().blockLink(server.getId(), replicas.get(0));
-            }
-        }
+    /** With five servers the leader also loses its commit witnesses, and so its leadership. See journal/bugs/partition-1.md. */
+    @ParameterizedTest
+    @ValueSource(ints = {4, 5})
+    void shardWhoseLeaderReachesOnlyOneFollowerGetsASpare(int serverCount) {
+        List<Integer> replicas = startClusterOfSize(serverCount);
+        cutLinks(replicas.subList(0, 1), replicas.subList(0, 2));
 
         simulation.getScheduler().runFor(120_000);
 
         List<Integer> laterReplicas = cluster.getTopology().getShards(0).getReplicasList();
-        assertThat(laterReplicas).contains(replicas.get(1));
-        KnownBugs.expectFailure(
-                "partition-2", () -> assertThat(laterReplicas).hasSize(3).doesNotContain(replicas.get(0)));
+        assertThat(laterReplicas).contains(replicas.get(1)).hasSize(3).doesNotContain(replicas.get(0));
+    }
+
+    @Test
+    void repairTriesEachSuccessorInTurn() {
+        List<Integer> replicas = startClusterOfSize(8);
+        simulation.getScheduler().runFor(5_000);
+        List<Integer> reachableServers = new ArrayList<>(replicas.subList(0, 2));
+        reachableServers.addAll(cluster.getNode(replicas.get(0)).getRaftHost().getCommitWitnesses(0));
+        cutLinks(replicas.subList(0, 2), reachableServers);
+
+        simulation.getScheduler().runFor(120_000);
+
+        assertThat(cluster.getTopology().getShards(0).getReplicasList())
+                .hasSize(3)
+                .isSubsetOf(reachableServers);
+    }
+
+    /** Returns the replicas of shard 0. */
+    private List<Integer> startClusterOfSize(int serverCount) {
+        simulation = createSimulation(serverCount);
+        cluster = simulation.getCluster();
+        startCluster(10_000);
+        return cluster.getTopology().getShards(0).getReplicasList();
+    }
+
+    private static Simulation createSimulation(int serverCount) {
+        return new Simulation(1, ClusterShape.createStopped(serverCount, 10, 20, 10, 8), RuleSet.PRODUCTION, KEY_COUNT);
+    }
+
+    private void cutLinks(List<Integer> servers, List<Integer> reachableServers) {
+        for (SimulatedNode peer : listServers()) {
+            for (int server : servers) {
+                if (!reachableServers.contains(peer.getId())) {
+                    cluster.getNetwork().blockLink(server, peer.getId());
+                    cluster.getNetwork().blockLink(peer.getId(), server);
+                }
+            }
+        }
     }
 
     @Test

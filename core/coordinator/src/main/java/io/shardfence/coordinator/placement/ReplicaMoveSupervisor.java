@@ -159,10 +159,15 @@ public record ReplicaMoveSupervisor(LeaderContext context, ServerStates servers)
         return context.state().membership.getNode(server).getLeaving();
     }
 
+    /** A voter that does not hear another leaves the shard without a spare. */
     private boolean hasUsablePreviousVoters(ShardInfo shard) {
-        return Topologies.getPreviousReplicas(shard).stream()
+        List<Integer> previous = Topologies.getPreviousReplicas(shard);
+        return previous.stream()
                 .map(node -> context.liveness().getMemberHealth(shard.getId(), node))
-                .allMatch(member -> member.getVoter() && member.getState() == ReplicaState.REPLICA_STATE_USABLE);
+                .allMatch(member -> member.getVoter()
+                        && member.getState() == ReplicaState.REPLICA_STATE_USABLE
+                        && (!isRepair(shard)
+                                || member.getSuspectedMembersList().stream().noneMatch(previous::contains)));
     }
 
     /** A new member that is unreachable or recovering may hold any part of its rows. */

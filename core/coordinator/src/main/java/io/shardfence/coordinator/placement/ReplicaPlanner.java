@@ -125,6 +125,10 @@ final class ReplicaPlanner {
         ShardInfo unplanned =
                 recordChange(shard, shard.toBuilder().clearPlannedMove().build());
         List<Integer> successors = listSuccessors(replicas, source, keepsSpread);
+        if (source == unreachableServer && !shard.getReplicasList().containsAll(successors)) {
+            // The servers that this change has given up may be cut off still, so each other one is tried first.
+            successors.removeAll(shard.getReplicasList());
+        }
         if (canKeepPlan) {
             // The chunk moves also make room on servers that would spread the shard worse than the planned one.
             int maxCost =

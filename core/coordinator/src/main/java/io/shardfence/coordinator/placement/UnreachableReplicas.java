@@ -3,8 +3,11 @@ package io.shardfence.coordinator.placement;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.context.ServerStates;
 import io.shardfence.protocol.Topologies;
+import io.shardfence.protocol.wire.MemberHealth;
+import io.shardfence.protocol.wire.ReplicaState;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.Topology;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -12,7 +15,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * Selects for repair the replicas that their shard's leader has not reached for the repair timeout, although their server works.
+ * Selects for repair the replicas that their shard's leader or other follower has not reached for the repair timeout, although their server works.
  * See journal/bugs/partition-1.md.
  */
 final class UnreachableReplicas {
@@ -58,14 +61,49 @@ final class UnreachableReplicas {
     /** A server that has only just returned may not have reached the leader yet. */
     private Optional<Integer> findUnreachableServer(ShardInfo shard, ServerStates servers) {
         long timeoutMs = Math.max(MIN_TIMEOUT_MS, context.state().getSettings().getRepairTimeoutMs());
-        return shard.getTargetReplicasList().stream()
+        List<MemberHealth> members = shard.getTargetReplicasList().stream()
                 .filter(server -> servers.available().contains(server)
-                        && context.liveness().isSteady(server)
-                        && 1000L
-                                        * context.liveness()
-                                                .getMemberHealth(shard.getId(), server)
-                                                .getUnlinkedS()
-                                >= timeoutMs)
-                .findFirst();
+                        && context.liveness().isSteady(server))
+                .map(server -> context.liveness().getMemberHealth(shard.getId(), server))
+                .toList();
+        return members.stream()
+                .filter(member -> 1000L * member.getUnlinkedS() >= timeoutMs)
+                .findFirst()
+                .flatMap(member -> selectFaultyServer(shard, member.getNode(), servers))
+                .or(() -> members.stream()
+                        .filter(member ->
+                                1000L * member.getCutOffS() >= timeoutMs && !Topologies.isChangingReplicas(shard))
+                        .map(MemberHealth::getNode)
+                        .findFirst());
+    }
+
+    /**
+     * The leader is at fault if a follower hears {@code server}, and this change has already given up another working server. Such
+     * a leader hands over, and nothing is replaced meanwhile.
+     */
+    private Optional<Integer> selectFaultyServer(ShardInfo shard, int server, ServerStates servers) {
+        int leader = context.reports().getLeaderNode(shard.getId());
+        List<Integer> targets = shard.getTargetReplicasList();
+        boolean isHeardByFollower = targets.stream()
+                .filter(node -> node != leader)
+                .map(node -> context.liveness().getMemberHealth(shard.getId(), node))
+                .anyMatch(member -> member.getVoter()
+                        && member.getState() == ReplicaState.REPLICA_STATE_USABLE
+                        && !member.getSuspectedMembersList().contains(server));
+        if (!isHeardByFollower) {
+            return Optional.of(server);
+        } else if (!targets.contains(leader)) {
+            return Optional.empty();
+        }
+        boolean hasEarlierFailure = shard.getReplicasList().stream()
+                .anyMatch(node ->
+                        !targets.contains(node) && servers.available().contains(node) && !isLinked(shard, node));
+        return Optional.of(hasEarlierFailure ? leader : server);
+    }
+
+    /** A successor that was given up is no member any more, and has no health. */
+    private boolean isLinked(ShardInfo shard, int server) {
+        MemberHealth member = context.liveness().getMemberHealth(shard.getId(), server);
+        return member.getNode() == server && member.getUnlinkedS() == 0;
     }
 }

@@ -178,7 +178,8 @@ record GroupCondition(
     private Stream<Integer> listUnheardVoters(MemberHealth member) {
         return member.getVoter() && isUsable(member)
                 ? member.getSuspectedMembersList().stream()
-                        .filter(node -> members.stream().anyMatch(other -> other.getNode() == node && isUsable(other)))
+                        .filter(node -> members.stream()
+                                .anyMatch(other -> other.getNode() == node && other.getVoter() && isUsable(other)))
                 : Stream.empty();
     }
 

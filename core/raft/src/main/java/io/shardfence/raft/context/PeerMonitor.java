@@ -46,6 +46,14 @@ public final class PeerMonitor {
         return peer != null && peer.heard && peer.alive && !peer.suspectsThisNode;
     }
 
+    /** Returns whether this process is linked with two peers, of which one suspects the other. */
+    public boolean isLinkCut(int node, int otherNode) {
+        return isLinked(node)
+                && isLinked(otherNode)
+                && (getSuspectedPeers(node).contains(otherNode)
+                        || getSuspectedPeers(otherNode).contains(node));
+    }
+
     /** Sends {@code node} a heartbeat that asks for its own, even if they share no group. */
     public void requestHeartbeats(int node) {
         host.outbox.addHeartbeat(

@@ -71,6 +71,8 @@ public final class RaftGroup implements SnapshotGroup, ElectionGroup {
     final MessageDispatcher dispatcher;
     long preferenceSuspendedTerm;
 
+    private long handBackTerm;
+
     private final HostContext host;
     private final Collection<RaftGroup> hostedGroups;
     private final List<Runnable> syncCallbacks = new ArrayList<>();
@@ -617,6 +619,16 @@ public final class RaftGroup implements SnapshotGroup, ElectionGroup {
     @Override
     public long getPreferenceSuspendedTerm() {
         return preferenceSuspendedTerm;
+    }
+
+    @Override
+    public long getHandBackTerm() {
+        return handBackTerm;
+    }
+
+    @Override
+    public void recordHandoverToPreferredLeader() {
+        handBackTerm = getTerm() + 2;
     }
 
     @Override

@@ -109,6 +109,8 @@ public final class LeaderTransfer {
             } else if (host.slowness.isSlow(host.nodeId)) {
                 startToBestVoter(voter -> hasDiskSpace(voter) && !host.slowness.isSlow(voter));
             } else if (misplaced && isReadyToLead(preferred)) {
+
+                group.recordHandoverToPreferredLeader();
                 start(preferred);
             }
         }
@@ -134,12 +136,17 @@ public final class LeaderTransfer {
         return isEligible(node)
                 && hasDiskSpace(node)
                 && !host.slowness.isSlow(node)
+                && !(group.getTerm() == group.getHandBackTerm() && hasCutLink(node))
                 && !host.peers.isLessWarmedUp(node, host.nodeId)
                 && host.peers.getEligibleDurationMs(node) >= PREFERENCE_DELAY_MS
                 && host.getNowMs() - leader.startTimeMs
                         >= (group.getTerm() == group.getPreferenceSuspendedTerm()
                                 ? PREFERENCE_SUSPENSION_MS
                                 : PREFERENCE_DELAY_MS);
+    }
+
+    private boolean hasCutLink(int node) {
+        return group.getVoters().stream().anyMatch(voter -> host.peers.isLinkCut(node, voter));
     }
 
     private boolean hasDiskSpace(int node) {

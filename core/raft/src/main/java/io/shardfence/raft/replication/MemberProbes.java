@@ -6,6 +6,7 @@ import io.shardfence.protocol.wire.ReplicaState;
 import io.shardfence.raft.context.HostContext;
 import io.shardfence.raft.log.Payloads;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -20,6 +21,8 @@ public final class MemberProbes {
     private final HostContext host;
     private final ArrayDeque<Probe> probes = new ArrayDeque<>();
     private final Map<Integer, Long> unlinkedSinceMsByNode = new TreeMap<>();
+    private long cutOffSinceMs;
+    private int cutOffNode;
 
     private record Probe(long index, long deadlineMs, Consumer<GroupHealth> callback) {}
 
@@ -59,6 +62,7 @@ public final class MemberProbes {
 
     private GroupHealth describeMembers(long requiredIndex) {
         unlinkedSinceMsByNode.keySet().retainAll(group.getLog().memberships.getNodes());
+        updateCutOffNode();
         GroupHealth.Builder health = GroupHealth.newBuilder()
                 .setGroup(group.getId())
                 .setTerm(group.getTerm())
@@ -69,9 +73,11 @@ public final class MemberProbes {
                     .setVoter(group.getVoters().contains(node))
                     .setState(getState(node, requiredIndex));
             if (node != host.nodeId) {
-                member.setUnlinkedS((int) (measureUnlinkedMs(node) / 1000));
+                member.setUnlinkedS((int) (measureUnlinkedMs(node) / 1000))
+                        .setCutOffS(node == cutOffNode ? (int) ((host.getNowMs() - cutOffSinceMs) / 1000) : 0);
                 host.peers.getSuspectedPeers(node).stream()
-                        .filter(peer -> peer != host.nodeId && group.getVoters().contains(peer))
+                        .filter(peer ->
+                                peer != host.nodeId && group.getMembers().contains(peer))
                         .forEach(member::addSuspectedMembers);
             }
             Replicator replicator = leader.getReplicator(node);
@@ -94,8 +100,22 @@ public final class MemberProbes {
         return health.build();
     }
 
+    /**
+     * Selects the end of a cut link between followers that suspects more peers. A tie goes to the older voter, so that the next repair
+     * takes the other end if the successor is cut off too.
+     */
+    private void updateCutOffNode() {
+        int selectedNode = group.getVoters().stream()
+                .filter(node -> group.getVoters().stream().anyMatch(other -> host.peers.isLinkCut(node, other)))
+                .max(Comparator.comparingInt(
+                        node -> host.peers.getSuspectedPeers(node).size()))
+                .orElse(0);
+        cutOffSinceMs = selectedNode == cutOffNode ? cutOffSinceMs : host.getNowMs();
+        cutOffNode = selectedNode;
+    }
+
     /** It counts from the first description in which the link was down, so it relies on the regular ones of the heartbeats. */
-    private long measureUnlinkedMs(int node) {
+    long measureUnlinkedMs(int node) {
         if (host.peers.isLinked(node)) {
             unlinkedSinceMsByNode.remove(node);
             return 0;

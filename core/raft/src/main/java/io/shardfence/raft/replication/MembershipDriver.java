@@ -15,6 +15,9 @@ import org.slf4j.LoggerFactory;
 final class MembershipDriver {
     private static final Logger LOG = LoggerFactory.getLogger(MembershipDriver.class);
 
+    /** A leader that is being replaced hands over once it has had no link with a remaining member for this long. */
+    private static final long UNLINKED_TIMEOUT_MS = 5_000;
+
     private final Leader leader;
     private final ReplicationGroup group;
     private final HostContext host;
@@ -93,6 +96,11 @@ final class MembershipDriver {
         if (hasSurplusVoter && removeVoter(voters, targets, learners)) {
             return;
         }
+        if (!targets.contains(host.nodeId)
+                && targets.stream().anyMatch(node -> leader.probes.measureUnlinkedMs(node) >= UNLINKED_TIMEOUT_MS)
+                && handOverLeadership(targets)) {
+            return;
+        }
         if (!group.getTarget().paused()) {
             promoteLearner(voters, learners, subtractNodes(voters, targets));
         } else if (!hasSurplusVoter) {
@@ -128,9 +136,11 @@ final class MembershipDriver {
                 return true;
             }
         }
-        return surplus.contains(host.nodeId)
-                && leader.transfer.mayStartAutomatically()
-                && leader.transfer.startToBestVoter(targets::contains);
+        return surplus.contains(host.nodeId) && handOverLeadership(targets);
+    }
+
+    private boolean handOverLeadership(List<Integer> targets) {
+        return leader.transfer.mayStartAutomatically() && leader.transfer.startToBestVoter(targets::contains);
     }
 
     private void proposeMembership(List<Integer> voters, List<Integer> learners) {

@@ -39,6 +39,11 @@ public interface ReplicationGroup extends HostedGroup {
     /** Returns the term that this replica leads, if at all, because of {@link #stepDownSuspendingPreference}. */
     long getPreferenceSuspendedTerm();
 
+    /** Returns the term after the preferred leader's. One with a cut link to a voter and to the commit witnesses resigns at once. */
+    long getHandBackTerm();
+
+    void recordHandoverToPreferredLeader();
+
     /** Enters a higher term, without a vote or a leader. */
     void enterTerm(long term);
 
