@@ -77,7 +77,7 @@ public final class LogConflicts {
                 .filter(answer -> host.peers.isAlive(answer.getKey())
                         && answer.getValue().getOwnCommit().getIndex() > 0
                         && (isStateLost || hasWon(answer.getValue())))
-                .max(Comparator.comparing(answer -> Recovery.getPosition(answer.getValue())))
+                .max(Comparator.comparing(answer -> RecoveryAnswers.getPosition(answer.getValue())))
                 .map(Map.Entry::getKey)
                 .orElse(0);
     }
@@ -89,7 +89,7 @@ public final class LogConflicts {
     }
 
     private boolean isDiverged(RaftRecoveryReply answer) {
-        return Recovery.getPosition(answer).isAtLeast(group.getLog().getLastPosition())
+        return RecoveryAnswers.getPosition(answer).isAtLeast(group.getLog().getLastPosition())
                 ? (answer.hasLackedCommit() && isInOwnLog(answer.getLackedCommit()))
                         || group.getDivergence().isUndecidable(answer.getBranchesList())
                 : lacksCommit(answer.getOwnCommit());
