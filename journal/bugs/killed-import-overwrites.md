@@ -16,13 +16,12 @@ When the first job had committed, 4,301 of them had the older value.
 |---|---|
 | Refuse an import beside an active import's job | It breaks scripts that run several imports at once. |
 | Abort the earlier job | Its command may be alive. |
-| Wait for the earlier job | Chosen for an input of at least 16 MiB, which asks the coordinator anyway. A killed command's job ends by its stall timeout, and the notice names the `abort` that ends it sooner. Large imports that start during a job now wait for it. |
+| Wait for the earlier job | Chosen first, for an input of at least 16 MiB, which asks the coordinator anyway. A killed command's job ends by its stall timeout, and the notice names the `abort` that ends it sooner. Large imports that start during a job now wait for it. |
 | Wait with every input | A small import needs no coordinator, and repairs a few rows; it would wait for hours behind a live job. |
-| Commit a segment only while the command holds a lease | Not built. It would also protect small imports and the writes of users. |
+| Commit a segment only while the command holds a lease | A lease needs a clock, and leaves its duration as a window. |
+| Let a later write prevail over the staged row | It needs records of deletes, and is not linearizable: an `INCR` would have read the value from before an import that then exits 0. |
+| **Probe the command before each commit entry** | Chosen in the end. The leader sends a read of no bytes through the command's polls, and proposes in the turn of the answer. An entry is then as old as an ordinary write in flight. It costs a round trip for each segment, or each 256 KiB of a merge, and the command must reach every leader. The wait stays, since a job is faster than the ordinary writes that a refusal causes. |
 
-`ImportJobTest.waitsForTheJobOfAKilledImport` covers the wait.
+`ImportJobTest.waitsForTheJobOfAKilledImport` covers the wait, and `RestoreSeedsTest.jobOfAKilledImportWritesNoRow` the probe. The cost of the probe was not timed.
 
-## What stays
-
-A small import or a user's write that follows the SIGKILL can still be replaced while `jobs` shows the job as running. The manual says to abort the job first.
-A job that fails by its timeout, unlike an abort, does not wait until every shard has its last directive. A shard that regains its quorum might commit a prepared segment before that directive arrives; this was read, not reproduced.
+A job that fails by its timeout does not wait until every shard has its last directive. A shard that regains its quorum could commit a prepared segment before that directive arrives, but not once the command has exited.

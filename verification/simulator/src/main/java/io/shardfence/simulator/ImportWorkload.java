@@ -30,7 +30,8 @@ import java.util.random.RandomGenerator;
 
 /**
  * One import beside users who write its keys, reshards before and after it, and new row versions. Each imported row must take effect as one
- * SET or SET NX between the job's begin and its commit, and a job that is aborted must apply no row twice.
+ * SET or SET NX between the job's begin and its commit, and a job that is aborted must apply no row twice. The job of
+ * a command that was killed before the first commit must apply none.
  */
 final class ImportWorkload implements ClusterObserver {
     private static final long TIMEOUT_MS = 2_000;
@@ -44,6 +45,7 @@ final class ImportWorkload implements ClusterObserver {
     private final MemorySource source;
     private final SimulatedClient user;
     private final boolean overwrites;
+    private final boolean isCommandKilled;
     private final List<KeyHistory> keys;
 
     private int refusalCount;
@@ -67,7 +69,7 @@ final class ImportWorkload implements ClusterObserver {
         }
     }
 
-    ImportWorkload(Simulation simulation) {
+    ImportWorkload(Simulation simulation, boolean isCommandKilled) {
         this.simulation = simulation;
         cluster = simulation.getCluster();
         random = cluster.getScheduler().createRandom();
@@ -75,6 +77,10 @@ final class ImportWorkload implements ClusterObserver {
         source = new MemorySource(cluster, random, "imported");
         user = cluster.startClient();
         overwrites = random.nextBoolean();
+        this.isCommandKilled = isCommandKilled;
+        if (isCommandKilled) {
+            source.ignoreProbes();
+        }
         keys = source.getRows().stream().map(KeyHistory::new).toList();
         cluster.addObserver(this);
         runNextUserRequest();
@@ -136,7 +142,10 @@ final class ImportWorkload implements ClusterObserver {
     /** The id changes only after a refusal, as by an active reshard, so at most one job begins. */
     private void submitImport() {
         int attempt = refusalCount;
-        LoadSpec.Builder spec = LoadSpec.newBuilder().setLoadId(1).setOverwrite(overwrites);
+        LoadSpec.Builder spec = LoadSpec.newBuilder()
+                .setLoadId(1)
+                .setServedManifest(ByteString.copyFromUtf8("manifest"))
+                .setOverwrite(overwrites);
         simulation
                 .getOperator()
                 .sendCommand(
@@ -196,8 +205,9 @@ final class ImportWorkload implements ClusterObserver {
         for (KeyState earlier : key.states) {
             KeyState imported =
                     new KeyState(overwrites || earlier.value().isEmpty() ? key.row.getValue() : earlier.value(), true);
-            for (KeyState state :
-                    earlier.isImported() || jobId.isEmpty() ? List.of(earlier) : List.of(earlier, imported)) {
+            for (KeyState state : earlier.isImported() || jobId.isEmpty() || isCommandKilled
+                    ? List.of(earlier)
+                    : List.of(earlier, imported)) {
                 boolean matches = switch (kind) {
                     case OPERATION_KIND_GET -> state.value().equals(result.value());
                     case OPERATION_KIND_DELETE -> state.value().isEmpty() == (result.status() != DataResult.Status.OK);

@@ -28,12 +28,15 @@ import org.jspecify.annotations.Nullable;
 /** Stands in for the repository of a restore or the files of an import. Until {@link #endFaults}, some reads fail or hang. */
 final class MemorySource {
     private static final int MAX_DELAY_MS = 300;
+    private static final int MAX_PROBE_DELAY_MS = 30;
+    private static final int PROBE_TIMEOUT_MS = 10_000;
     private static final int HANG_MS = 25_000;
 
     private final RandomGenerator random;
     private final List<Row> rows;
     private final long tableByteCount;
     private double failureChance;
+    private boolean answersProbes = true;
 
     /** Creates rows whose keys begin with {@code keyPrefix}. A third of them have one tag, and so one position. */
     MemorySource(SimulatedCluster cluster, RandomGenerator random, String keyPrefix) {
@@ -66,9 +69,16 @@ final class MemorySource {
         Command.Builder command = Command.newBuilder().setId(jobId);
         setKind.accept(
                 command.getBeginRepositoryJobBuilder(),
-                spec.setBackup("backup").setTableByteCount(tableByteCount).setExpectedRowCount(rows.size()));
+                spec.setBackup(spec.getServedManifest().isEmpty() ? "backup" : "")
+                        .setTableByteCount(tableByteCount)
+                        .setExpectedRowCount(rows.size()));
         command.getBeginRepositoryJobBuilder().getSubmissionBuilder().setTimeoutMs(OperatorClient.MAX_TIMEOUT_MS / 2);
         return command.build();
+    }
+
+    /** Stands for a command that is killed after it has served its rows, and before their first commit. */
+    void ignoreProbes() {
+        answersProbes = false;
     }
 
     void endFaults() {
@@ -111,6 +121,15 @@ final class MemorySource {
                             onEnd.accept(new Failure(e.toString(), false));
                         }
                     });
+        }
+
+        @Override
+        public void probeCommand(LoadSource source, Consumer<@Nullable Failure> onEnd) {
+            if (answersProbes && !Draws.drawChance(random, failureChance / 10)) {
+                process.schedule(Draws.drawLogUniform(random, 1, MAX_PROBE_DELAY_MS), () -> onEnd.accept(null));
+            } else {
+                process.schedule(PROBE_TIMEOUT_MS, () -> onEnd.accept(new Failure("the command is silent", false)));
+            }
         }
 
         @Override

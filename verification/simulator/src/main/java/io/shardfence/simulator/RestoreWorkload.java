@@ -154,6 +154,30 @@ final class RestoreWorkload implements ClusterObserver {
                     .filter(DataResult::isFailure)
                     .map(DataResult::reason));
         }
+        requireRefusalOfEndedRestores();
+    }
+
+    /** The shards of all rows have just served a user, so each has seen the end of the restore. */
+    private void requireRefusalOfEndedRestores() {
+        long lastToken = simulation.readStatus().getRestore().getVersion();
+        for (long token = 1; token <= lastToken; token++) {
+            SimulatedClient client = cluster.startClient(token);
+            Row row = Draws.pickOne(random, rows);
+            DataResult result = simulation.awaitResult(callback -> client.client()
+                    .execute(
+                            OperationKind.OPERATION_KIND_SET_IF_ABSENT,
+                            row.getKey(),
+                            row.getValue(),
+                            TIMEOUT_MS,
+                            callback));
+            if (!result.isFailure()) {
+                throw new Violation(
+                        "RestoredRowsAreExact",
+                        "a write with the ended restore's token " + token + " returned " + result.status());
+            } else if (result.reason().contains(Restores.describeRefusal(token))) {
+                cluster.hitProbe(RestoreProbe.FORMER_RESTORER_REFUSED);
+            }
+        }
     }
 
     private void runNextRestorer() {

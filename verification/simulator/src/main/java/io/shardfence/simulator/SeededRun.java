@@ -63,6 +63,7 @@ public final class SeededRun {
     private final @Nullable SplitWorkload splits;
     private final boolean opensSnapshotWindows;
     private boolean runsRepositoryJobs;
+    private boolean killsImportCommand;
 
     public SeededRun(long seed, RuleSet rules) {
         this(seed, rules, MAX_CHUNK_COUNT);
@@ -115,6 +116,11 @@ public final class SeededRun {
     /** For a trace, because explore.pml knows only the jobs that move chunks. */
     public void disableRepositoryJobs() {
         runsRepositoryJobs = false;
+    }
+
+    /** If this seed has an import, its command serves the rows and is killed before their first commit. */
+    void killImportCommand() {
+        killsImportCommand = true;
     }
 
     private void runPhases() {
@@ -183,7 +189,7 @@ public final class SeededRun {
     private void runRestore(FaultInjector faults) {
         Runnable finalPhase = seed / RESTORE_SEED_INTERVAL % 2 == 0
                 ? new RestoreWorkload(simulation)::endRestore
-                : new ImportWorkload(simulation)::endImport;
+                : new ImportWorkload(simulation, killsImportCommand)::endImport;
         faults.start();
         simulation.getScheduler().runFor(Draws.drawLogUniform(random, 2_000, 20_000));
         faults.stop();

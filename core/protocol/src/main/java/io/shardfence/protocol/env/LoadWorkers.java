@@ -18,6 +18,12 @@ public interface LoadWorkers {
     /** Takes a command's answers to reads of its files. {@code onReads} gets the next reads, or none after a second. */
     void serveFiles(ServeFiles answers, Consumer<List<FileRange>> onReads);
 
+    /**
+     * Asks the command that serves {@code source} whether it still runs. {@code onEnd} runs exactly once and never within the call. It
+     * gets null as soon as the command has answered, and otherwise a failure after a timeout.
+     */
+    void probeCommand(LoadSource source, Consumer<@Nullable Failure> onEnd);
+
     /** {@code rejected} means that the source is damaged, as far as this server can tell. */
     record Failure(String reason, boolean rejected) {}
 

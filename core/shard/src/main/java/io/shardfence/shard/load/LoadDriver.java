@@ -7,6 +7,7 @@ import io.shardfence.protocol.wire.ChunkRange;
 import io.shardfence.protocol.wire.CopyReply;
 import io.shardfence.protocol.wire.CopyState;
 import io.shardfence.protocol.wire.LoadDirective;
+import io.shardfence.protocol.wire.LoadMode;
 import io.shardfence.protocol.wire.LoadReport;
 import io.shardfence.protocol.wire.LoadStep;
 import io.shardfence.protocol.wire.ReplicaState;
@@ -44,6 +45,8 @@ public final class LoadDriver implements Proposals.Listener {
     private final Map<Long, SegmentSender> senders = new LinkedHashMap<>();
     private LoadDirective load = LoadDirective.getDefaultInstance();
     private boolean hasUnappliedStep;
+    private boolean isProbingCommand;
+    private String probeFailure = "";
 
     public LoadDriver(
             LoadContext server,
@@ -92,7 +95,15 @@ public final class LoadDriver implements Proposals.Listener {
             isOldest = false;
         }
         if (!hasUnappliedStep) {
-            findNextStep().ifPresent(this::proposeStep);
+            findNextStep().ifPresent(step -> {
+                if (step.getCommittedCopyId() == 0
+                        || load.getMode() == LoadMode.LOAD_MODE_RESTORE
+                        || load.getSource().getServedManifest().isEmpty()) {
+                    proposeStep(step);
+                } else {
+                    probeCommand();
+                }
+            });
         }
     }
 
@@ -135,6 +146,7 @@ public final class LoadDriver implements Proposals.Listener {
         senders.values().forEach(SegmentSender::close);
         senders.clear();
         load = LoadDirective.getDefaultInstance();
+        probeFailure = "";
     }
 
     @Override
@@ -178,6 +190,30 @@ public final class LoadDriver implements Proposals.Listener {
                 .map(oldest -> LoadStep.newBuilder().setCommittedCopyId(oldest.getId()));
     }
 
+    /**
+     * An import's commit is a write of its command, so each one is proposed in the turn in which that command's answer arrives.
+     * Otherwise the job of a killed command would replace rows that users have written since.
+     */
+    private void probeCommand() {
+        if (isProbingCommand) {
+            return;
+        }
+        isProbingCommand = true;
+        LoadDirective probedLoad = load;
+        server.tableBuilds().probeCommand(load.getSource(), failure -> {
+            isProbingCommand = false;
+            probeFailure = failure == null ? "" : failure.reason();
+            if (failure == null
+                    && load.equals(probedLoad)
+                    && replica.isLeader()
+                    && state.getFence().getLoad().equals(load)
+                    && !hasUnappliedStep) {
+                findNextStep().ifPresent(this::proposeStep);
+            }
+            advanceTask.request();
+        });
+    }
+
     private void proposeStep(LoadStep.Builder step) {
         hasUnappliedStep =
                 proposals.proposeEntry(ShardEntry.newBuilder().setLoadStep(step.setLoadId(load.getLoadId())), this);
@@ -198,7 +234,7 @@ public final class LoadDriver implements Proposals.Listener {
                 .map(RequestedTable::describeFailures)
                 .filter(failures -> !failures.isEmpty())
                 .findFirst()
-                .orElse("");
+                .orElse(probeFailure);
     }
 
     private Stream<RequestedTable> streamTables() {

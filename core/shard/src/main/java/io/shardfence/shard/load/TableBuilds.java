@@ -88,6 +88,13 @@ public final class TableBuilds {
         }
     }
 
+    /** See {@link LoadWorkers#probeCommand}. Without workers, {@code onEnd} never runs. */
+    void probeCommand(LoadSource source, Consumer<LoadWorkers.@Nullable Failure> onEnd) {
+        if (workers != null) {
+            workers.probeCommand(source, onEnd);
+        }
+    }
+
     public void serveFiles(ServeFiles answers, Consumer<ShardQueryReply.Builder> respond) {
         if (workers == null) {
             respond.accept(createReply(ResultCode.RESULT_CODE_INVALID));

@@ -214,7 +214,7 @@ public final class LoadActions {
         }
     }
 
-    /** Each row gets the present row version and keeps its checksum, so a reader still finds damage. */
+    /** Each row gets the present row version and keeps its checksum, so a reader finds damage since its check. */
     private void mergePage(CommitRead stagedRows) {
         RowFormat format = state.getRowFormat();
         for (int index = 0; index < stagedRows.page.keys().size(); index++) {
@@ -241,6 +241,12 @@ public final class LoadActions {
 
     private void readOtherSide(
             CommitRead started, StorePage page, ToLongFunction<RowAddress> otherStorageId, Runnable onReady) {
+        if (new RowDigester(state.getRowFormat(), StoreKeys.ID_PREFIX_BYTES).countIntactRows(page)
+                < page.keys().size()) {
+            // A merge would take a row with a damaged marker for a legacy one, and give it a valid checksum.
+            state.env.scheduler().defer(() -> state.reportDamagedRow("an import"));
+            return;
+        }
         started.page = page;
         List<byte[]> otherKeys = page.keys().stream()
                 .map(this::locateRow)

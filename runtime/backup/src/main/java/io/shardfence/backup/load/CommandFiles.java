@@ -13,7 +13,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +30,9 @@ final class CommandFiles {
 
     private static final long READ_TIMEOUT_SECONDS = 10;
     private static final int MAX_POLL_COUNT = 64;
+
+    static final String SILENCE_MESSAGE = "the command that serves the rows has not answered within "
+            + READ_TIMEOUT_SECONDS + " s; it must run until the job has ended, and reach every server";
 
     private final Map<Long, Read> reads = new LinkedHashMap<>();
     private final Map<Long, Poll> polls = new LinkedHashMap<>();
@@ -93,23 +95,31 @@ final class CommandFiles {
         return bytes.toByteArray();
     }
 
+    /** Completes with an answer that the command has sent after this call, or with a TimeoutException. */
+    CompletableFuture<FileRange> sendProbe(String sourceId) {
+        return sendRead(new Read(
+                sourceId,
+                FileRange.newBuilder()
+                        .setReadId(ThreadLocalRandom.current().nextLong())
+                        .build()));
+    }
+
     private FileRange awaitAnswer(Read read) throws IOException {
-        synchronized (this) {
-            reads.put(read.range.getReadId(), read);
-            offerReads();
-        }
         try {
-            return read.answer.get(READ_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-        } catch (TimeoutException | ExecutionException | InterruptedException e) {
-            throw new IOException(
-                    "the command that serves the rows has not answered within " + READ_TIMEOUT_SECONDS
-                            + " s; it must run until the job has ended",
-                    e);
-        } finally {
+            return sendRead(read).get();
+        } catch (ExecutionException | InterruptedException e) {
+            throw new IOException(SILENCE_MESSAGE, e);
+        }
+    }
+
+    private synchronized CompletableFuture<FileRange> sendRead(Read read) {
+        reads.put(read.range.getReadId(), read);
+        offerReads();
+        return read.answer.orTimeout(READ_TIMEOUT_SECONDS, TimeUnit.SECONDS).whenComplete((answer, failure) -> {
             synchronized (this) {
                 reads.remove(read.range.getReadId());
             }
-        }
+        });
     }
 
     private void offerReads() {

@@ -8,6 +8,7 @@ import io.shardfence.backup.repository.Catalog;
 import io.shardfence.backup.repository.Repository;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.ConfigException;
+import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.env.LoadWorkers;
 import io.shardfence.protocol.wire.BackupManifest;
 import io.shardfence.protocol.wire.FileRange;
@@ -116,6 +117,16 @@ public final class SourceReaders implements LoadWorkers {
     @Override
     public void serveFiles(ServeFiles answers, Consumer<List<FileRange>> onReads) {
         commandFiles.addPoll(answers, reads -> logicExecutor.execute(() -> onReads.accept(reads)));
+    }
+
+    @Override
+    public void probeCommand(LoadSource source, Consumer<@Nullable Failure> onEnd) {
+        String sourceId = Protos.parseAliased(BackupManifest.parser(), source.getServedManifest())
+                .getRepositoryId();
+        var unused = commandFiles
+                .sendProbe(sourceId)
+                .whenComplete((answer, timeout) -> logicExecutor.execute(
+                        () -> onEnd.accept(timeout == null ? null : new Failure(CommandFiles.SILENCE_MESSAGE, false))));
     }
 
     private static @Nullable Failure runTask(OpenSource opened, Task task) {

@@ -73,11 +73,11 @@ public final class WrongRows {
                                 .array());
     }
 
-    static boolean isRowKey(byte[] key) {
+    public static boolean isRowKey(byte[] key) {
         return key.length >= KEY_OFFSET && key[0] == RaftHost.getGroupPrefix(0)[0] && key[PREFIX_BYTES] == ROW_TABLE;
     }
 
-    static byte[] flipBit(byte[] bytes, int bit) {
+    public static byte[] flipBit(byte[] bytes, int bit) {
         byte[] flipped = bytes.clone();
         flipped[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
         return flipped;

@@ -98,13 +98,17 @@ final class TransactionWorkload {
         runTransaction(client, new TagTransaction(List.of(step)), timeoutMs, results -> {
             DataResult result = results.get(0);
             long completeNs = recorder.readClockNs();
-            if (result.isFailure()) {
+            // A shard drops only large results, so a lost one had the previous value.
+            if (result.isFailure() && !result.equals(TagTransaction.VALUE_LOST)) {
                 log.recordCompletion(index, Observations.toOperationResult(result), 0, completeNs);
                 return;
             }
             boolean existed = result.status() != DataResult.Status.NO_MATCH;
             boolean isWritten = type == OperationType.SET || existed == (type == OperationType.SET_IF_PRESENT);
             log.recordCompletion(index, isWritten ? OperationResult.OK : OperationResult.NO_MATCH, 0, completeNs);
+            if (result.isFailure()) {
+                return;
+            }
             int readIndex = log.recordInvocation(OperationType.GET, key, 0, invokeNs);
             log.recordCompletion(readIndex, Observations.toOperationResult(result), decodeValue(result), completeNs);
             log.recordPreviousValue(index, decodeValue(result));
