@@ -8,16 +8,15 @@ import signal
 import subprocess
 import sys
 import tempfile
-import time
 from pathlib import Path
 
 from jobs.cluster import Build, find_library_directory
-from jobs.report import DiskRates, print_breakdown, print_results, print_slopes
+from jobs.disk import measure_disk
+from jobs.report import print_breakdown, print_results, print_slopes
 from jobs.scenario import Scenario
 
 OWN_LAUNCHER = Path(__file__).resolve().parents[2] / "shardfence"
 JOBS = ["backup", "move", "repair", "restore"]
-DISK_TEST_MIB = 1024
 
 
 def parse_options() -> argparse.Namespace:
@@ -35,20 +34,6 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--base-port", type=int, default=28000, help="the first of 50")
     parser.add_argument("--output", type=Path, help="a file for all figures as JSON, with the busiest threads")
     return parser.parse_args()
-
-
-def measure_copy_mib_per_s(*operands: str) -> float:
-    start_s = time.monotonic()
-    subprocess.run(["dd", "bs=4M", f"count={DISK_TEST_MIB // 4}", "status=none", *operands], check=True)
-    return DISK_TEST_MIB / (time.monotonic() - start_s)
-
-
-def measure_disk(directory: Path) -> DiskRates:
-    path = directory / "disk-test"
-    write_mib_per_s = measure_copy_mib_per_s("if=/dev/zero", f"of={path}", "oflag=direct", "conv=fsync")
-    read_mib_per_s = measure_copy_mib_per_s(f"if={path}", "of=/dev/null", "iflag=direct")
-    path.unlink()
-    return DiskRates(read_mib_per_s, write_mib_per_s)
 
 
 def main() -> int:

@@ -1,5 +1,8 @@
 package io.shardfence.bench;
 
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -7,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -100,6 +104,17 @@ public final class BenchCommand implements Callable<Integer> {
                     "The port of `bench sample` on every server's host. Preloaded rows on other machines need it.")
     private @Nullable Integer samplerPort;
 
+    @Option(
+            names = "--event-log",
+            paramLabel = "FILE",
+            description = "Write each stop and abort, and the write latencies of every 200 ms, as JSON lines.")
+    private @Nullable Path eventLog;
+
+    @Option(
+            names = "--until-eof",
+            description = "When standard input ends, ignore the rest of each phase's duration and go on to the checks.")
+    private boolean isUntilEof;
+
     @Mixin
     private LocalRunOptions local;
 
@@ -109,12 +124,28 @@ public final class BenchCommand implements Callable<Integer> {
         if (loaderCount > 1 && clusterFile == null) {
             throw new IllegalArgumentException("--loader-count " + loaderCount + " needs --cluster");
         }
-        RunOptions options =
-                local.createRunOptions(clusterFile, share, TimeUnit.SECONDS.toMillis(startAtSeconds), samplerPort);
+        RunOptions options = local.createRunOptions(
+                clusterFile,
+                share,
+                TimeUnit.SECONDS.toMillis(startAtSeconds),
+                samplerPort,
+                eventLog,
+                isUntilEof ? watchStandardInput() : () -> false);
         BenchReport report = new BenchRun(
                         workload, loadWorkload(), options, spec.commandLine().getErr())
                 .runWorkload();
         return local.printReport(spec.commandLine().getOut(), report, ReportFormatter::formatText);
+    }
+
+    /** Returns whether standard input has ended. */
+    private static BooleanSupplier watchStandardInput() {
+        return BackgroundTask.start("standard-input", () -> {
+            try {
+                System.in.transferTo(OutputStream.nullOutputStream());
+            } catch (IOException e) {
+                throw new UncheckedIOException("cannot read standard input for --until-eof", e);
+            }
+        })::checkDone;
     }
 
     Workload loadWorkload() {

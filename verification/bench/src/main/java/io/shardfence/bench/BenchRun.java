@@ -122,10 +122,11 @@ final class BenchRun {
         List<ClusterConnection> javaConnections = Stream.generate(() -> new ClusterConnection(file))
                 .limit(workload.avoidsJavaClient() ? 0 : connectionCount)
                 .toList();
-        try (AdminClient admin = AdminClient.connect(file);
+        try (EventLog events = new EventLog(options.eventLog());
+                AdminClient admin = AdminClient.connect(file);
                 ControlConnection control =
                         workload.avoidsJavaClient() ? new HttpControlConnection(admin) : new ClusterConnection(file)) {
-            RunContext run = createContext(file, processes, control, admin);
+            RunContext run = createContext(file, processes, control, admin, events);
             try {
                 recordRun(run, javaConnections);
             } catch (BenchException | UncheckedIOException e) {
@@ -201,7 +202,11 @@ final class BenchRun {
     }
 
     private RunContext createContext(
-            ClusterFile file, @Nullable ClusterProcesses processes, ControlConnection control, AdminClient admin) {
+            ClusterFile file,
+            @Nullable ClusterProcesses processes,
+            ControlConnection control,
+            AdminClient admin,
+            EventLog events) {
         Topology topology = control.getTopology();
         ChunkSpace chunks = new ChunkSpace(topology.getChunkCount());
         KeySpace keys = new KeySpace(workload.data(), chunks, options.share());
@@ -218,6 +223,8 @@ final class BenchRun {
                 values,
                 new OperationRecorder(history, values),
                 new MoveTracker(chunks),
+                events,
+                options.isEndRequested(),
                 progress);
     }
 

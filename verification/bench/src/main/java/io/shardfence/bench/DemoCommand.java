@@ -23,7 +23,7 @@ public final class DemoCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         Workload workload = new WorkloadLoader(WORKLOAD).createWorkload();
-        RunOptions options = local.createRunOptions(null, LoaderShare.ALL, 0, null);
+        RunOptions options = local.createRunOptions(null, LoaderShare.ALL, 0, null, null, () -> false);
         BenchReport report =
                 new BenchRun(WORKLOAD, workload, options, spec.commandLine().getErr()).runWorkload();
         return local.printReport(spec.commandLine().getOut(), report, DemoCommand::formatPromises);

@@ -9,6 +9,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.apache.commons.rng.UniformRandomProvider;
 import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
 import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSampler;
@@ -70,29 +71,31 @@ final class LoadGenerator {
     private void sendOperation(long scheduledNs, Semaphore permits) {
         boolean isWrite = random.nextDouble() * (1 + phase.readsPerWrite()) < 1;
         OperationType plainType = isWrite ? OperationType.SET : OperationType.GET;
-        Consumer<DataResult> callback = result -> {
-            statistics.recordResult(isWrite, scheduledNs, result);
+        IntFunction<Consumer<DataResult>> callbacks = key -> result -> {
+            statistics.recordResult(isWrite, key, scheduledNs, result);
             permits.release();
         };
         if (random.nextDouble() >= phase.movingFraction()) {
             boolean isInsert = isWrite && random.nextDouble() < phase.insertFraction();
             int key = isInsert ? run.getKeys().createInsertKey() : zipfRanks.sample() - 1;
-            run.recorder().sendOperation(connection, plainType, key, callback);
+            run.recorder().sendOperation(connection, plainType, key, callbacks.apply(key));
             return;
         }
         int chunk = run.moves().chooseChunk(random);
         int stripe = chunk % CONDITIONAL_KEY_STRIPES;
         if (random.nextBoolean() || pendingConditionalCounts.get(stripe) >= MAX_PENDING_PER_CONDITIONAL_KEY) {
-            run.recorder().sendOperation(connection, plainType, run.getKeys().getPlainKey(chunk), callback);
+            int key = run.getKeys().getPlainKey(chunk);
+            run.recorder().sendOperation(connection, plainType, key, callbacks.apply(key));
             return;
         }
         pendingConditionalCounts.incrementAndGet(stripe);
+        int key = run.getKeys().getConditionalKey(chunk);
         run.recorder()
                 .sendOperation(
                         connection,
                         chooseConditionalType(isWrite),
-                        run.getKeys().getConditionalKey(chunk),
-                        callback.andThen(result -> pendingConditionalCounts.decrementAndGet(stripe)));
+                        key,
+                        callbacks.apply(key).andThen(result -> pendingConditionalCounts.decrementAndGet(stripe)));
     }
 
     private OperationType chooseConditionalType(boolean isWrite) {

@@ -7,9 +7,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntToLongFunction;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
+import org.jspecify.annotations.Nullable;
 
 /** The latencies and errors of one phase's load. A failed write is timed too, so that it cannot hide a stall. */
 final class LoadStatistics {
@@ -27,11 +31,26 @@ final class LoadStatistics {
     private final Map<String, Long> errorCounts = new ConcurrentHashMap<>();
     private final List<Window> windows = new ArrayList<>();
     private final LatencyTimeline timeline = new LatencyTimeline();
+    private final AtomicReference<EventLog.@Nullable SlowWrite> slowestWrite = new AtomicReference<>();
+    private final AtomicLong windowFailureCount = new AtomicLong();
+    private final EventLog events;
+    private final IntToLongFunction keyPositions;
     private long windowStartNs = RunClock.getNowNs();
     private boolean areTotalsFinal;
 
-    void recordResult(boolean isWrite, long scheduledNs, DataResult result) {
-        (isWrite ? writeRecorder : readRecorder).recordValue((RunClock.getNowNs() - scheduledNs) / 1_000);
+    LoadStatistics(EventLog events, IntToLongFunction keyPositions) {
+        this.events = events;
+        this.keyPositions = keyPositions;
+    }
+
+    void recordResult(boolean isWrite, int key, long scheduledNs, DataResult result) {
+        long latencyUs = (RunClock.getNowNs() - scheduledNs) / 1_000;
+        (isWrite ? writeRecorder : readRecorder).recordValue(latencyUs);
+        if (isWrite) {
+            slowestWrite.updateAndGet(slowest -> slowest != null && slowest.latencyUs() >= latencyUs
+                    ? slowest
+                    : new EventLog.SlowWrite(scheduledNs, latencyUs, keyPositions.applyAsLong(key)));
+        }
         if (result.isFailure()) {
             recordError(result.status() + " " + result.reason().replaceAll("\\d+", "N"));
         } else if (isWrite) {
@@ -40,6 +59,7 @@ final class LoadStatistics {
     }
 
     void recordError(String kind) {
+        windowFailureCount.incrementAndGet();
         errorCounts.merge(
                 errorCounts.size() < MAX_ERROR_KINDS || errorCounts.containsKey(kind) ? kind : "other", 1L, Long::sum);
     }
@@ -55,6 +75,7 @@ final class LoadStatistics {
                 windowStartNs, window.getTotalCount() == 0 ? Long.MAX_VALUE : window.getValueAtPercentile(99)));
         long endNs = RunClock.getNowNs();
         timeline.addWindow(windowStartNs, endNs, window);
+        events.recordWindow(endNs, window, windowFailureCount.getAndSet(0), slowestWrite.getAndSet(null));
         windowStartNs = endNs;
     }
 

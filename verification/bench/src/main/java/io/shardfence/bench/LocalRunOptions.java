@@ -2,6 +2,7 @@ package io.shardfence.bench;
 
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -34,8 +35,22 @@ final class LocalRunOptions {
     Path logDirectory;
 
     RunOptions createRunOptions(
-            @Nullable Path clusterFile, LoaderShare share, long startAtMs, @Nullable Integer samplerPort) {
-        return new RunOptions(clusterFile, parentDirectory, basePort, logDirectory, share, startAtMs, samplerPort);
+            @Nullable Path clusterFile,
+            LoaderShare share,
+            long startAtMs,
+            @Nullable Integer samplerPort,
+            @Nullable Path eventLog,
+            BooleanSupplier isEndRequested) {
+        return new RunOptions(
+                clusterFile,
+                parentDirectory,
+                basePort,
+                logDirectory,
+                share,
+                startAtMs,
+                samplerPort,
+                eventLog,
+                isEndRequested);
     }
 
     /** Prints the report and returns the exit code. */

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs one phase: its load, faults, commands and reshards at once, each on its own threads. */
 final class PhaseRunner {
     private static final Duration WINDOW = Duration.ofMillis(200);
+    private static final Duration END_POLL_INTERVAL = Duration.ofMillis(5);
     private static final int WINDOWS_PER_PROGRESS_LINE = 10;
 
     private final RunContext run;
@@ -20,7 +21,7 @@ final class PhaseRunner {
     private final RunHold hold;
     private final @Nullable RowMeter meter;
     private final FaultInjector faults;
-    private final LoadStatistics load = new LoadStatistics();
+    private final LoadStatistics load;
     private final List<Long> reshardDurationsNs = new ArrayList<>();
     /** The tasks that the phase waits for. */
     private final List<BackgroundTask> finiteTasks = new ArrayList<>();
@@ -49,6 +50,7 @@ final class PhaseRunner {
         this.reshards = reshards;
         this.hold = hold;
         this.meter = meter;
+        this.load = new LoadStatistics(run.events(), run.getKeys()::getPosition);
         this.faults = new FaultInjector(run, phase);
     }
 
@@ -178,8 +180,14 @@ final class PhaseRunner {
 
     private void runCommands(Operator operator, long startNs) {
         operator.runCommands(startNs);
-        RunClock.sleepUntil(startNs + phase.duration().toNanos());
+        while (!hasDurationEnded(startNs + phase.duration().toNanos())) {
+            RunClock.sleepFor(END_POLL_INTERVAL);
+        }
         areCommandsFinished = true;
+    }
+
+    private boolean hasDurationEnded(long endNs) {
+        return RunClock.getNowNs() >= endNs || run.isEndRequested().getAsBoolean();
     }
 
     private void runReshards() {
@@ -209,7 +217,7 @@ final class PhaseRunner {
             if (windowCount % WINDOWS_PER_PROGRESS_LINE == 0) {
                 progressLine.printProgress();
             }
-            if (doneCount == finiteTasks.size() && RunClock.getNowNs() >= endNs) {
+            if (doneCount == finiteTasks.size() && hasDurationEnded(endNs)) {
                 return;
             }
         }

@@ -9,6 +9,7 @@ import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.Topology;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
@@ -32,6 +33,8 @@ record RunContext(
         ValueCodec values,
         OperationRecorder recorder,
         MoveTracker moves,
+        EventLog events,
+        BooleanSupplier isEndRequested,
         Consumer<String> progress) {
     KeySpace getKeys() {
         return values.keys();

@@ -1,6 +1,7 @@
 package io.shardfence.bench;
 
 import java.nio.file.Path;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param logDirectory the directory to which a local cluster's logs are copied, or null
  * @param startAtMs the Unix time before which the first phase does not begin
  * @param samplerPort the port of {@code bench sample} on each server's host, or null
+ * @param eventLog the file for the {@link EventLog}, or null
+ * @param isEndRequested whether phases ignore the rest of their duration
  */
 record RunOptions(
         @Nullable Path clusterFile,
@@ -19,4 +22,6 @@ record RunOptions(
         @Nullable Path logDirectory,
         LoaderShare share,
         long startAtMs,
-        @Nullable Integer samplerPort) {}
+        @Nullable Integer samplerPort,
+        @Nullable Path eventLog,
+        BooleanSupplier isEndRequested) {}

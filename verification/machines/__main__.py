@@ -1,0 +1,195 @@
+"""Runs the main job on separate machines, stage by stage, and shows where its time goes.
+
+Run each stage other than `prepare` and `report` on all machines at once. A machine that has no part in it exits with 0.
+"""
+
+import argparse
+import dataclasses
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import tarfile
+import threading
+import time
+from argparse import Namespace
+from collections.abc import Callable
+from pathlib import Path
+
+from machines import faults, limits, load, store
+from machines.machine import KEY_FILE_NAME, LAYOUT_FILE_NAME, Layout, Machine, sleep_until
+from machines.phases import PHASES, Operator
+from machines.report import print_report
+from machines.sampler import run_sampler
+
+OWN_LAUNCHER = Path(__file__).resolve().parents[2] / "shardfence"
+ALL_ROLES = ("coordinator", "server", "loader", "store", "operator")
+SHARDS_PER_SERVER = 10
+
+
+def prepare_setup(options: Namespace) -> None:
+    """Writes the cluster file, the credentials and the roles into --setup. Copy that directory to every machine."""
+    shard_count = SHARDS_PER_SERVER * len(options.servers)
+    command = [options.launcher, "init", "--dir", options.setup, "--hosts", ",".join(options.servers), "--stopped"]
+    command += ["--coordinator-hosts", ",".join(options.coordinators), "--base-port", options.base_port]
+    command += ["--chunks", shard_count * options.chunks_per_shard, "--initial-shards", shard_count // 4]
+    subprocess.run([*map(str, command), "--data-root", options.data_root], check=True, stdout=subprocess.DEVNULL)
+    layout = Layout(options.operator, options.loaders, options.stores, options.base_port)
+    (options.setup / LAYOUT_FILE_NAME).write_text(json.dumps(dataclasses.asdict(layout)))
+    (options.setup / KEY_FILE_NAME).write_bytes(os.urandom(32))
+
+
+def start_machine(machine: Machine, options: Namespace) -> None:
+    """Starts the sampler, the repository and a new cluster."""
+    if not machine.find_pid("sample"):
+        machine.record_event("machine", role=machine.role, name=machine.node.name if machine.node else machine.host)
+        machine.start_stage("sample")
+        if machine.role == "store":
+            store.start_store(machine, options.weed)
+    if machine.node:
+        machine.start_node(*(["--bootstrap"] if machine.role == "coordinator" else []))
+
+
+def sample_machine(machine: Machine, _: Namespace) -> None:
+    """Samples in the foreground. `start` runs it."""
+    for service in limits.run_sink, store.run_forwarder:
+        threading.Thread(target=service, args=[machine], daemon=True).start()
+    run_sampler(machine)
+
+
+def measure_limits(machine: Machine, options: Namespace) -> None:
+    """Measures the disks and links of the servers and stores, all at once."""
+    limits.measure_limits(machine, options.start_at)
+
+
+def preload_rows(machine: Machine, options: Namespace) -> None:
+    """Writes the rows that the cluster lacks, and reads --verify-percent of all."""
+    load.start_loader(machine, options, 0)
+    print(json.dumps(load.finish_loader(machine)))
+
+
+def start_load(machine: Machine, options: Namespace) -> None:
+    """Starts the users' load, which runs until `check`."""
+    load.start_loader(machine, options, options.write_rate)
+
+
+def check_load(machine: Machine, _: Namespace) -> None:
+    """Ends the load, reads back every key that it has used, and checks each loader's history."""
+    print(json.dumps(load.finish_loader(machine)))
+
+
+def run_phases(machine: Machine, options: Namespace) -> None:
+    """Runs phases on the operator's machine, in order. Exits with 1 if one has failed."""
+    operator = Operator(machine, options.duration, options.timeout)
+    has_failed = False
+    for name in options.names:
+        result = operator.run_phase(name)
+        print(f"{name}: {result.pop('end') - result.pop('start'):.1f} s {json.dumps(result)[:1500]}", flush=True)
+        has_failed |= "error" in result
+    sys.exit(has_failed)
+
+
+def set_faults(machine: Machine, options: Namespace) -> None:
+    """From now on, injects a fault into the coordinators' leader every 3 s. The kinds take turns every 30 s."""
+    machine.end_process("inject", signal.SIGTERM)
+    if options.kinds != ["none"]:
+        machine.start_stage("inject", *options.kinds)
+
+
+def inject_faults(machine: Machine, options: Namespace) -> None:
+    """Injects faults in the foreground. `faults` runs it."""
+    faults.run_faults(machine, options.kinds)
+
+
+def silence_server(machine: Machine, options: Namespace) -> None:
+    """Pauses the last server for good, without closing its connections."""
+    if machine.node == machine.cluster.get_nodes("server")[-1]:
+        sleep_until(options.start_at)
+        machine.record_event("fault", kind="silence")
+        machine.send_signal("node", signal.SIGSTOP)
+
+
+def erase_node(machine: Machine, _: Namespace) -> None:
+    """Kills the nodes and deletes their data, so that `start` creates an empty cluster for a restore."""
+    assert machine.node
+    machine.end_process("node")
+    shutil.rmtree(machine.node.data_directory)
+
+
+def stop_machine(machine: Machine, _: Namespace) -> None:
+    """Kills every process that the stages have started."""
+    for path in sorted(machine.directory.glob("*.pid")):
+        machine.end_process(path.stem)
+
+
+def collect_results(machine: Machine, options: Namespace) -> None:
+    """Packs the results so far into OUTPUT/HOST.tar.xz."""
+    with tarfile.open(options.output / f"{machine.host}.tar.xz", "w:xz", preset=3) as archive:
+        archive.add(machine.results_directory, machine.host)
+
+
+def parse_options() -> Namespace:
+    def parse_path(text: str) -> Path:
+        return Path(text).absolute()
+
+    parser = argparse.ArgumentParser(prog="scripts/measure-machines", description=__doc__)
+    parser.add_argument("--launcher", type=parse_path, default=OWN_LAUNCHER)
+    parser.add_argument("--setup", type=parse_path, default="setup", help="the directory that `prepare` writes")
+    parser.add_argument("--host", help="this machine, as named to `prepare`")
+    parser.add_argument("--directory", type=parse_path, default="measurement", help="for this machine's results")
+    stages = parser.add_subparsers(dest="stage", required=True)
+
+    def add_stage(name: str, function: Callable[..., None], *roles: str) -> argparse.ArgumentParser:
+        stage = stages.add_parser(name, help=function.__doc__, description=function.__doc__)
+        stage.set_defaults(function=function, roles=roles)
+        return stage
+
+    stage = add_stage("prepare", prepare_setup)
+    for name in "servers", "coordinators", "loaders", "stores":
+        stage.add_argument(f"--{name}", nargs="+", required=True, metavar="HOST")
+    stage.add_argument("--operator", required=True, metavar="HOST")
+    stage.add_argument("--data-root", required=True)
+    stage.add_argument("--chunks-per-shard", type=int, default=2)
+    stage.add_argument("--base-port", type=int, default=7400, help="the first of 120")
+    add_stage("start", start_machine, *ALL_ROLES).add_argument("--weed", default="weed", help="the SeaweedFS program")
+    add_stage("sample", sample_machine, *ALL_ROLES)
+    for stage in add_stage("limits", measure_limits, "server", "store"), add_stage("silence", silence_server, "server"):
+        stage.add_argument("--start-at", type=float, default=time.time(), metavar="UNIX_SECONDS")
+    for stage in add_stage("preload", preload_rows, "loader"), add_stage("load", start_load, "loader"):
+        stage.add_argument("--rows-mib", type=int, required=True)
+        stage.add_argument("--value-bytes", type=int, default=1024)
+        stage.add_argument("--verify-percent", type=int, default=0, help="of the rows that the load has not used")
+        stage.add_argument("--protocol", choices=["java", "resp"], default="java")
+        stage.add_argument("--insert-fraction", type=float, default=0.5)
+    stage.add_argument("--write-rate", type=int, default=60_000, help="of all loaders")
+    add_stage("check", check_load, "loader")
+    stage = add_stage("phases", run_phases, "operator")
+    stage.add_argument("names", nargs="+", choices=PHASES)
+    stage.add_argument("--duration", type=int, default=20, help="the seconds of `stopped` and `commands`")
+    stage.add_argument("--timeout", type=int, default=300, help="the seconds after which another phase fails")
+    for stage in add_stage("faults", set_faults, "coordinator"), add_stage("inject", inject_faults, "coordinator"):
+        stage.add_argument("kinds", nargs="+", choices=faults.FAULT_KINDS)
+    add_stage("erase", erase_node, "coordinator", "server")
+    add_stage("stop", stop_machine, *ALL_ROLES)
+    add_stage("collect", collect_results, *ALL_ROLES).add_argument("output", type=parse_path)
+    add_stage("report", print_report).add_argument("archives", nargs="+", type=Path, help="those of `collect`")
+    options = parser.parse_args()
+    if options.roles and not options.host:
+        parser.error(f"the stage {options.stage} needs --host")
+    return options
+
+
+def main() -> None:
+    options = parse_options()
+    if not options.roles:
+        options.function(options)
+        return
+    machine = Machine(options.launcher, options.setup, options.host, options.directory)
+    if machine.role in options.roles:
+        options.function(machine, options)
+
+
+if __name__ == "__main__":
+    main()

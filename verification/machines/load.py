@@ -1,0 +1,55 @@
+"""Runs `shardfence bench`, which sends the load or the commands, and checks its own history."""
+
+import json
+import subprocess
+import time
+from argparse import Namespace
+
+from blackbox.record import Json
+from machines.machine import Machine, wait_until
+
+CHECK_TIMEOUT_S = 570
+
+
+def start_bench(machine: Machine, settings: Json, phase: Json, *options: object, stdin: object = subprocess.DEVNULL) -> None:
+    name = f"bench-{time.time():.0f}"
+    workload = machine.directory / "workload.yaml"
+    workload.write_text(json.dumps({"data": {"value_format": "json"} | settings, "phases": [phase]}))
+    command = [machine.launcher, "bench", "--json", "--cluster", machine.cluster.path, "--workload", workload, *options]
+    command += ["--event-log", machine.results_directory / f"{name}.jsonl"]
+    with (machine.directory / "report.json").open("w") as report:
+        machine.start_process("bench", command, stdin=stdin, stdout=report)
+
+
+def wait_for_bench(machine: Machine) -> Json:
+    """Records the report. Raises RuntimeError unless the history has passed its check."""
+    wait_until("bench has exited", lambda: not machine.find_pid("bench"), CHECK_TIMEOUT_S)
+    report: Json = json.loads((machine.directory / "report.json").read_text() or '{"passed": false}')
+    machine.record_event("check", report=report)
+    if not report["passed"]:
+        raise RuntimeError(f"bench failed; see bench.log: {report.get('failure')} {report.get('check')}")
+    return {"figures": report["figures"], "errors": report["phases"][0]["errors"], "writes": report["phases"][0]["writes"]}
+
+
+def start_loader(machine: Machine, options: Namespace, write_rate: int) -> None:
+    """Loads the missing rows, and writes until `finish_loader`. Loader 0 would send commands, so no machine has that index."""
+    loader_count = len(machine.layout.loaders)
+    scale = (loader_count + 1) / loader_count
+    data = {"rows_mib": round(options.rows_mib * scale), "value_bytes": options.value_bytes, "verify_percent": options.verify_percent}
+    phase = {"name": "load", "fault": "external", "duration": "12h", "write_rate": round(write_rate * scale)}
+    phase |= {"protocol": options.protocol, "insert_fraction": options.insert_fraction, "moving_fraction": 0}
+    share = ["--loader-count", loader_count + 1, "--loader-index", machine.layout.loaders.index(machine.host) + 1]
+    writer = machine.start_process("bench-input", ["sleep", "infinity"], stdout=subprocess.PIPE)
+    start_bench(machine, data, phase, *share, "--until-eof", stdin=writer.stdout)
+
+
+def finish_loader(machine: Machine) -> Json:
+    machine.end_process("bench-input")
+    return wait_for_bench(machine)
+
+
+def run_commands(machine: Machine, duration_s: int) -> Json:
+    """Sends stops and aborts, a third of them at the times of faults, and a few writes to the chunks that move."""
+    phase = {"name": "commands", "fault": "external", "duration": f"{duration_s}s", "write_rate": 200, "moving_fraction": 1}
+    start_bench(machine, {"keys": 1}, phase | {"stops": duration_s * 7 // 10, "aborts": duration_s * 2 // 10})
+    return wait_for_bench(machine)

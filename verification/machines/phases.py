@@ -1,0 +1,192 @@
+"""The operator's phases. Between them a hold keeps the chunks where they are."""
+
+import json
+import subprocess
+import time
+import uuid
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from typing import Any
+
+from blackbox.record import Json
+from machines.load import run_commands
+from machines.machine import Machine, wait_until
+from machines.store import REPOSITORY
+
+HOLD = "measurement"
+REQUEST_TIMEOUT_S = 60
+PLANNING_DELAY_S = 2
+REPAIR_TIMEOUT_S = 5
+ABORTED_PROGRESS = 0.2
+
+
+class Operator:
+    def __init__(self, machine: Machine, duration_s: int, timeout_s: int) -> None:
+        self.machine = machine
+        self.duration_s = duration_s
+        self.timeout_s = timeout_s
+
+    def send_request(self, path: str, body: Json | None = None) -> Json:
+        """Retries across the coordinators until the outcome is definite."""
+        deadline_s = time.monotonic() + REQUEST_TIMEOUT_S
+        while time.monotonic() < deadline_s:
+            for node in self.machine.cluster.get_nodes("coordinator"):
+                code, reply = self.machine.http.send_request(node, path, body, timeout_s=10)
+                if code == 200 and reply is not None:
+                    return reply
+                if code not in (None, 503):
+                    raise RuntimeError(f"{path} returned {code}: {reply}")
+            time.sleep(0.1)
+        raise TimeoutError(f"{path} had no definite reply within {REQUEST_TIMEOUT_S} s")
+
+    def send_command(self, path: str, **fields: object) -> Json:
+        return self.send_request(path, {"id": uuid.uuid4().hex, **fields})
+
+    def run_cli(self, *arguments: str) -> Any:
+        command = [str(self.machine.launcher), *arguments, "--json", "--timeout", f"{self.timeout_s // 2}s"]
+        environment = self.machine.get_environment()
+        process = subprocess.run(command, check=False, capture_output=True, text=True, env=environment, timeout=self.timeout_s)
+        if process.returncode != 0:
+            raise RuntimeError(f"{arguments} exited {process.returncode}: {process.stdout[-1000:]}{process.stderr[-1000:]}")
+        return json.loads(process.stdout)
+
+    def get_status(self) -> Json:
+        return self.send_request("/v1/status")
+
+    def wait_for_status(self, description: str, condition: Callable[[Json], object]) -> None:
+        wait_until(description, lambda: condition(self.get_status()), self.timeout_s, 0.5)
+
+    @contextmanager
+    def release_holds(self) -> Iterator[None]:
+        for hold in self.get_status()["holds"]:
+            self.send_command("/v1/start", stop_id=hold["stop_id"])
+        try:
+            yield
+        finally:
+            self.send_command("/v1/stop", hold=HOLD)
+
+    def run_phase(self, name: str) -> Json:
+        """Records the phase, also if it fails."""
+        result: Json = {"start": time.time()}
+        try:
+            result |= PHASES[name](self) or {}
+        except (RuntimeError, TimeoutError, subprocess.TimeoutExpired) as error:
+            result["error"] = str(error)
+        result["end"] = time.time()
+        self.machine.record_event("phase", name=name, **result)
+        self.record_placement()
+        return result
+
+    def record_placement(self) -> None:
+        shards = self.send_request("/v1/shards")["shards"]
+        names = "shard", "leader", "replicas", "chunk_count", "byte_count"
+        placement = [{name: shard[name] for name in names} for shard in shards]
+        self.machine.record_event("placement", shards=placement, bytes_moved=self.get_status()["bytes_moved"])
+
+    def record_history(self) -> None:
+        """Records who owned which positions when, for tracing slow writes."""
+        changes: list[Json] = []
+        page = self.send_request("/v1/history?limit=10000")
+        while changes.extend(page["changes"]) or page["next"]:
+            page = self.send_request(f"/v1/history?limit=10000&cursor={page['next']}")
+        chunks: list[Json] = []
+        page = self.send_request("/v1/map?limit=10000")
+        while chunks.extend(page["chunks"]) or page["next"]:
+            page = self.send_request(f"/v1/map?limit=10000&from={page['next']}")
+        self.machine.record_event("history", changes=changes, chunks=chunks)
+
+    def wait_for_start(self) -> None:
+        def is_healthy() -> bool:
+            node = self.machine.cluster.get_nodes("coordinator")[0]
+            return self.machine.http.send_request(node, "/v1/health", timeout_s=10)[0] == 200
+
+        wait_until("the cluster is healthy", is_healthy, self.timeout_s, 1)
+        # `shardfence bench` releases no hold of this name.
+        self.send_command("/v1/stop", hold=HOLD)
+
+    def run_stopped(self) -> None:
+        time.sleep(self.duration_s)
+
+    def run_rebalance(self) -> None:
+        self.remove_rules()
+        with self.release_holds():
+            time.sleep(PLANNING_DELAY_S)
+            self.wait_for_status("the cluster is balanced", lambda status: status["balanced"] and not status["moves_in_flight"])
+
+    def remove_rules(self) -> None:
+        for rule in {rule["id"] for rule in self.send_request("/v1/rules")["rules"]}:
+            self.send_command(f"/v1/rules/{rule}/remove")
+
+    def begin_reshard(self) -> str:
+        """Moves all chunks to the first quarter of the shards, where they began."""
+        targets = list(range(self.get_status()["shard_count"] // 4))
+        return str(self.send_command("/v1/jobs", kind="reshard", range="0%..100%", to=targets)["id"])
+
+    def run_reshard(self) -> None:
+        job = self.begin_reshard()
+        with self.release_holds():
+            try:
+                wait_until("the reshard has committed", lambda: self.get_job_state(job) == "committed", self.timeout_s)
+            except TimeoutError:
+                self.send_command(f"/v1/jobs/{job}/abort")
+                raise
+
+    def get_job_state(self, job: str) -> str:
+        return str(self.send_request(f"/v1/jobs/{job}")["state"])
+
+    def get_job_progress(self, job: str) -> float:
+        progress = self.send_request(f"/v1/jobs/{job}")["progress"]
+        return float(progress["bytes_done"] / max(1, progress["bytes_total"]))
+
+    def run_abort(self) -> Json:
+        job = self.begin_reshard()
+        with self.release_holds():
+            wait_until("a fifth of the reshard is copied", lambda: self.get_job_progress(job) > ABORTED_PROGRESS, self.timeout_s)
+            start_s = time.monotonic()
+            self.send_command(f"/v1/jobs/{job}/abort")
+            return {"abort_ms": round((time.monotonic() - start_s) * 1000), "state": self.get_job_state(job)}
+
+    def run_commands(self) -> Json:
+        self.remove_rules()
+        with self.release_holds():
+            return run_commands(self.machine, self.duration_s)
+
+    def run_backup(self) -> Json:
+        return {"output": self.run_cli("backup", "--repository", REPOSITORY)}
+
+    def run_verify(self) -> Json:
+        return {"output": self.run_cli("verify", "--new", "--repository", REPOSITORY)}
+
+    def run_restore(self) -> Json:
+        return {"output": self.run_cli("restore", "--repository", REPOSITORY)}
+
+    def run_repair(self) -> Json:
+        """Waits until the last server, which the stage `silence` pauses, has lost its replicas and all shards have a spare."""
+        lost_name = self.machine.cluster.get_nodes("server")[-1].name
+        self.send_command("/v1/settings", repair_timeout_ms=REPAIR_TIMEOUT_S * 1000)
+        lost_bytes = sum(shard["byte_count"] for shard in self.send_request("/v1/shards")["shards"] if lost_name in shard["replicas"])
+        self.wait_for_status(f"{lost_name} is down", lambda status: lost_name in status["down_nodes"])
+        start_unix_s = time.time()
+
+        def is_repaired() -> bool:
+            shards = self.send_request("/v1/shards")["shards"]
+            return all(lost_name not in shard["replicas"] and shard["spare_replica_count"] >= 1 for shard in shards)
+
+        wait_until(f"the replicas of {lost_name} are rebuilt", is_repaired, self.timeout_s, 1)
+        self.send_command("/v1/settings", repair_timeout_ms=60_000)
+        return {"start": start_unix_s - PLANNING_DELAY_S, "lost_bytes": lost_bytes}
+
+
+PHASES: dict[str, Callable[[Operator], Json | None]] = {
+    "start": Operator.wait_for_start,
+    "stopped": Operator.run_stopped,
+    "rebalance": Operator.run_rebalance,
+    "abort": Operator.run_abort,
+    "reshard": Operator.run_reshard,
+    "commands": Operator.run_commands,
+    "backup": Operator.run_backup,
+    "verify": Operator.run_verify,
+    "repair": Operator.run_repair,
+    "restore": Operator.run_restore,
+    "history": Operator.record_history,
+}

@@ -1,0 +1,187 @@
+"""Prints, as Markdown tables, how long each phase took, what the machines did meanwhile, and what users saw."""
+
+import statistics
+from argparse import Namespace
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Sequence
+from typing import TypeVar
+
+from blackbox.record import Json
+from machines.faults import FAULT_KINDS, get_fault_kind
+from machines.results import MachineResults, Results
+
+T = TypeVar("T")
+MIB = 1 << 20
+PROGRESS_PREFIXES = "table_sent", "table_received", "background_bytes"
+FINISHED_SHARE = 0.98
+"""A server has finished when it has done this share of its bytes: the rest is the scrub's and the compactions'."""
+JOB_PHASES = "rebalance", "reshard", "backup", "verify", "repair", "restore"
+FULL_MOVE_COUNT = 200
+
+
+def print_table(title: str, header: str, rows: Iterable[Sequence[object]]) -> None:
+    print(f"\n{title}\n\n| {header} |\n|{'---|' * (header.count('|') + 1)}")
+    for row in rows:
+        print("|", " | ".join(map(str, row)), "|")
+
+
+def get_percentile(ordered: Sequence[T], fraction: float) -> T:
+    return ordered[min(len(ordered) - 1, int(len(ordered) * fraction))]
+
+
+def format_shares(counts: Counter[str], total: float, count: int) -> str:
+    return ", ".join(f"{name} {100 * value / max(1, total):.0f}%" for name, value in counts.most_common(count))
+
+
+def sum_machine_ms(changes: Counter[str]) -> int:
+    return max(1, sum(changes[name] for name in ("busy_ms", "idle_ms", "iowait_ms", "steal_ms")))
+
+
+def sum_progress(changes: Counter[str] | Json) -> int:
+    return sum(max(0, change) for name, change in changes.items() if name.startswith(PROGRESS_PREFIXES))
+
+
+def select_threads(changes: Counter[str], prefix: str) -> Counter[str]:
+    return Counter({name.removeprefix(prefix): value for name, value in changes.items() if name.startswith(prefix)})
+
+
+class PhaseReport:
+    def __init__(self, results: Results, phase: Json) -> None:
+        self.results = results
+        self.phase = phase
+        self.start_s: float = phase["start"]
+        self.end_s: float = phase["end"]
+        self.label = phase["name"] + (" (failed)" if "error" in phase else "")
+        self.servers = results.select_machines("server")
+        self.changes = {server: server.sum_changes(self.start_s, self.end_s + 1) for server in self.servers}
+        working = [server for server in self.servers if sum_progress(self.changes[server]) > MIB]
+        self.finish_times = sorted(((self.find_finish_s(server), server) for server in working), key=lambda pair: pair[0])
+        self.is_job = phase["name"] in JOB_PHASES and bool(working)
+        self.measured_end_s = self.start_s + get_percentile(self.finish_times, 0.9)[0] if self.is_job else self.end_s
+
+    def find_finish_s(self, server: MachineResults) -> float:
+        remaining_bytes = FINISHED_SHARE * sum_progress(self.changes[server])
+        for sample in server.select_samples(self.start_s, self.end_s + 1):
+            remaining_bytes -= sum_progress(sample["changes"])
+            if remaining_bytes <= 0:
+                return float(sample["time"] - self.start_s)
+        return self.end_s - self.start_s
+
+    def get_hardware_mib_per_s(self, role: str) -> float:
+        limits = self.results.select_events(role, "limits")
+        return float(statistics.median(min(limit["link_mib_per_s"], limit["disk_mib_per_s"]) for limit in limits))
+
+    def compute_limit_s(self) -> float:
+        """The compressed bytes over the summed rate of the machines that must receive them, or send them if that is less."""
+        received = [changes["table_received_bytes_total"] for changes in self.changes.values()]
+        recipient_count = max(1, sum(byte_count > MIB for byte_count in received))
+        output = self.phase.get("output", {})
+        stored_bytes = output.get("total_byte_count" if self.phase["name"] == "restore" else "added_byte_count", 0)
+        store_s = stored_bytes / MIB / len(self.results.select_machines("store")) / self.get_hardware_mib_per_s("store")
+        return float(max(store_s, sum(received) / MIB / recipient_count / self.get_hardware_mib_per_s("server")))
+
+    def count_moved_bytes(self) -> int:
+        placements = self.results.select_events("operator", "placement")
+        before = [placement["bytes_moved"] for placement in placements if placement["time"] <= self.start_s]
+        after = [placement["bytes_moved"] for placement in placements if placement["time"] >= self.end_s]
+        return int(after[0] - before[-1]) if before and after else 0
+
+    def format_times(self) -> list[object]:
+        output = self.phase.get("output", {})
+        logical_bytes = self.phase.get("lost_bytes") or output.get("byte_count") or self.count_moved_bytes()
+        wire_bytes = output.get("added_byte_count") or sum(changes["table_received_bytes_total"] for changes in self.changes.values())
+        finishes = " / ".join(f"{get_percentile(self.finish_times, fraction)[0]:.0f}" for fraction in (0.5, 0.9, 1))
+        sizes = f"{logical_bytes / MIB / 1024:.1f}" if logical_bytes > 0 else "", f"{wire_bytes / MIB / 1024:.1f}"
+        return [self.label, *sizes, f"{self.end_s - self.start_s:.0f}", f"{self.compute_limit_s():.1f}", len(self.finish_times), finishes]
+
+    def format_shares(self, role: str) -> list[object]:
+        """Sending is the kernel's time and that of all other processes, such as a virtual network's."""
+        machines = [server for _, server in self.finish_times] if self.is_job and role == "server" else self.results.select_machines(role)
+        each = [machine.sum_changes(self.start_s, self.measured_end_s) for machine in machines]
+        totals: Counter[str] = sum(each, Counter())
+        machine_ms = sum_machine_ms(totals)
+        shares = totals["user_ms"], totals["busy_ms"] - totals["user_ms"], totals["iowait_ms"], totals["steal_ms"], totals["idle_ms"]
+        busiest = max(changes["busy_ms"] / sum_machine_ms(changes) for changes in each)
+        machine_s = len(machines) * max(1, self.measured_end_s - self.start_s)
+        rates = f"{totals['sent_bytes'] / MIB / machine_s:.1f}, {totals['sent_packets'] / machine_s:.0f}", f"{totals['disk_busy_ms'] / machine_s / 10:.0f}%"
+        threads = format_shares(select_threads(totals, "run:"), machine_s * 1000, 5)
+        return [self.label, *(f"{100 * share / machine_ms:.0f}%" for share in shares), f"{100 * busiest:.0f}%", *rates, threads]
+
+    def format_waits(self) -> list[object]:
+        states = self.results.select_events("operator", "cluster", self.start_s, self.measured_end_s)
+        waits: Counter[str] = sum((Counter(state["move_waits"]) for state in states), Counter())
+        totals: Counter[str] = sum((server.sum_changes(self.start_s, self.measured_end_s) for server in self.servers), Counter())
+        queues = format_shares(select_threads(totals, "queue:"), sum_machine_ms(totals), 3)
+        return [self.label, f"{waits.total() / max(1, len(states)):.0f}", format_shares(waits, waits.total(), 4), queues]
+
+    def format_tail(self) -> list[object]:
+        """Compares the last three servers with the median one."""
+        median_bytes = statistics.median(sum_progress(self.changes[server]) for _, server in self.finish_times)
+        cells = []
+        for finish_s, server in reversed(self.finish_times[-3:]):
+            changes = server.sum_changes(self.start_s, self.start_s + finish_s)
+            busy, steal = (100 * changes[name] / sum_machine_ms(changes) for name in ("busy_ms", "steal_ms"))
+            work = sum_progress(changes) / median_bytes
+            cells.append(f"{server.name}: {work:.1f} times the bytes, {busy:.0f}% busy, {steal:.0f}% stolen")
+        return [self.label, "; ".join(cells)]
+
+    def format_writes(self) -> list[object]:
+        windows = self.results.select_events("loader", "writes", self.start_s, self.end_s)
+        counts: Counter[int] = Counter()
+        for window in windows:
+            counts.update({int(latency_us): count for latency_us, count in window["counts_by_us"].items()})
+        terms = [state["term"] for state in self.results.select_events("operator", "cluster", self.start_s, self.end_s)] or [0]
+        fault_count = len(self.results.select_events("coordinator", "fault", self.start_s, self.end_s))
+        elections = f"{terms[-1] - terms[0]}, {fault_count}", sum(changes["elections_total"] for changes in self.changes.values())
+        if not counts:
+            return [self.label, 0, "", "", *elections]
+        slowest_ms = max(window.get("slowest_ms", 0) for window in windows)
+        latencies = f"{find_latency_ms(counts, 0.5):.1f} / {find_latency_ms(counts, 0.99):.0f} / {slowest_ms:.0f}"
+        rate = f"{counts.total() / (self.end_s - self.start_s):,.0f}"
+        return [self.label, rate, latencies, sum(window["failures"] for window in windows), *elections]
+
+
+def find_latency_ms(counts_by_us: Counter[int], fraction: float) -> float:
+    remaining_count = fraction * counts_by_us.total()
+    for latency_us in sorted(counts_by_us):
+        remaining_count -= counts_by_us[latency_us]
+        if remaining_count <= 0:
+            break
+    return latency_us / 1000
+
+
+def format_commands(results: Results) -> Iterable[list[object]]:
+    settings = results.select_events("coordinator", "faults")
+    commands_by_kind: dict[str, list[Json]] = defaultdict(list)
+    for command in results.select_events("operator", "stop") + results.select_events("operator", "abort"):
+        kinds = [["none"], *(setting["kinds"] for setting in settings if setting["time"] <= command["time"])][-1]
+        commands_by_kind[get_fault_kind(kinds, command["time"])].append(command)
+    for kind in filter(commands_by_kind.__contains__, FAULT_KINDS):
+        commands = sorted(commands_by_kind[kind], key=lambda command: command["ms"])
+        abort_count = sum(command["type"] == "abort" for command in commands)
+        latencies = " / ".join(f"{get_percentile(commands, fraction)['ms']:.0f}" for fraction in (0.5, 0.9, 1))
+        full_count = sum(command["move_count"] >= FULL_MOVE_COUNT for command in commands)
+        yield [kind, f"{len(commands) - abort_count}, {abort_count}", full_count, latencies, commands[-1]["id"]]
+
+
+def print_report(options: Namespace) -> None:
+    """Prints the tables."""
+    results = Results(options.archives)
+    phases = [PhaseReport(results, phase) for phase in results.select_events("operator", "phase") if phase["name"] != "history"]
+    jobs = [phase for phase in phases if phase.is_job]
+    checks = [check["report"]["passed"] for role in ("loader", "operator") for check in results.select_events(role, "check")]
+    print(f"{len(phases[0].servers)} servers. {sum(checks)} of {len(checks)} histories passed.")
+    for role in "server", "store":
+        print(f"The median {role}'s link and disk carry {phases[0].get_hardware_mib_per_s(role):.0f} MiB/s.")
+    header = "Phase | Rows, GiB | Transferred, GiB | Time, s | Limit, s | Servers at work | 50% / 90% / all finished, s"
+    print_table("Times", header, (phase.format_times() for phase in jobs))
+    header = "Phase | Computing | Sending | Disk | Stolen | Idle | Busiest machine | MiB/s, packets/s sent | Disk busy | Threads, of a core"
+    for role in "server", "coordinator", "store", "loader":
+        print_table(f"Time of the {role}s, up to the 90%", header, (phase.format_shares(role) for phase in phases))
+    header = "Phase | Open moves | What they waited for | Servers' threads that waited for a core"
+    print_table("Waiting, up to the 90%", header, (phase.format_waits() for phase in phases))
+    print_table("The last servers", "Phase | Compared with the median server", (phase.format_tail() for phase in jobs))
+    header = "Phase | Writes/s | p50 / p99 / max, ms | Failed operations | Coordinator terms, faults | Shard elections"
+    print_table("Users", header, (phase.format_writes() for phase in phases))
+    header = f"Fault | Stops, aborts | Beside {FULL_MOVE_COUNT} moves or more | p50 / p90 / max, ms | The slowest"
+    print_table("Time to safe", header, format_commands(results))
