@@ -46,6 +46,7 @@ final class Subcommands {
         CLASS_NAMES.put("import", "io.shardfence.cli.backup.ImportCommand");
         CLASS_NAMES.put("node", "io.shardfence.cli.membership.NodeCommand");
         CLASS_NAMES.put("shard", "io.shardfence.cli.membership.ShardCommand");
+        CLASS_NAMES.put("repair", "io.shardfence.cli.membership.RepairCommand");
         CLASS_NAMES.put("scrub", "io.shardfence.cli.membership.ScrubCommand");
         CLASS_NAMES.put("upgrade", "io.shardfence.cli.membership.UpgradeCommand");
         CLASS_NAMES.put("salvage", "io.shardfence.cli.backup.SalvageCommand");

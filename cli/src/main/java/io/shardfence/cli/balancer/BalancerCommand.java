@@ -49,6 +49,7 @@ public final class BalancerCommand extends CommandGroup {
                                     ? "unlimited"
                                     : Sizes.formatBytes(settings.getSplitChunkBytes())),
                     "Repair timeout:   " + Durations.formatMillis(settings.getRepairTimeoutMs()),
+                    "Repair max lost:  " + settings.getRepairMaxLostPercent() + "%",
                     "Stop grace:       " + Durations.formatMillis(settings.getStopGraceMs()));
         }
     }
@@ -89,6 +90,12 @@ public final class BalancerCommand extends CommandGroup {
         private @Nullable Duration repairTimeout;
 
         @Option(
+                names = "--repair-max-lost",
+                paramLabel = "PERCENT",
+                description = "If more of the servers fall silent together, like 10%%, and more than two, their repair waits for `repair approve` or an hour.")
+        private @Nullable String repairMaxLost;
+
+        @Option(
                 names = "--stop-grace",
                 paramLabel = "DURATION",
                 converter = Durations.AllowingZero.class,
@@ -127,6 +134,13 @@ public final class BalancerCommand extends CommandGroup {
             latencyBudget.findBudgetUs().ifPresent(settings::setLatencyBudgetUs);
             if (repairTimeout != null) {
                 settings.setRepairTimeoutMs(repairTimeout.toMillis());
+            }
+            if (repairMaxLost != null) {
+                if (!repairMaxLost.matches("(100|[0-9]{1,2})%")) {
+                    throw new IllegalArgumentException(
+                            "--repair-max-lost must be a whole percentage from 0% to 100%, but is '" + repairMaxLost + "'");
+                }
+                settings.setRepairMaxLostPercent(Integer.parseInt(repairMaxLost.replace("%", "")));
             }
             if (splitChunkBytes != null) {
                 settings.setSplitChunkBytes(splitChunkBytes);

@@ -1,5 +1,6 @@
 package io.shardfence.cli.query;
 
+import java.util.stream.Stream;
 import io.shardfence.cli.support.Text;
 import io.shardfence.protocol.wire.GroupProblem;
 import io.shardfence.protocol.wire.Severity;
@@ -23,6 +24,13 @@ final class ProblemText {
             text.append("\n  and " + (totalCount - MAX_LISTED_PROBLEMS) + " more; `shard list` shows every shard");
         }
         return text.toString();
+    }
+
+    static Stream<String> describeWarnings(List<String> warnings, List<String> notes) {
+        return Stream.concat(
+                        warnings.stream().map(warning -> "Warning:  " + warning),
+                        notes.stream().map(note -> "Note:     " + note))
+                .map(Text::escapeUnprintable);
     }
 
     private static String describeSeverity(Severity severity) {

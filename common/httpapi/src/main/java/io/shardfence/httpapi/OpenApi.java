@@ -40,6 +40,7 @@ public final class OpenApi {
                 ShardChunksQuery.getDescriptor().getFields(),
                 ShardChunksReply.getDescriptor());
         api.addNodeOperation("GET", HttpApi.HEALTH_PATH, "health", List.of(), HealthReply.getDescriptor());
+        api.addNodeOperation("GET", HttpApi.READY_PATH, "ready", List.of(), HealthReply.getDescriptor());
         api.addNodeOperation("GET", HttpApi.NODE_PATH, "node", List.of(), NodeReply.getDescriptor());
         api.addNodeOperation(
                 "POST",

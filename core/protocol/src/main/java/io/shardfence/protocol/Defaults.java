@@ -12,5 +12,10 @@ public final class Defaults {
     /** A replica is then about 3% of a server's rows, so whole replicas even out the disks and 30 servers share a repair. */
     public static final int SHARDS_PER_SERVER = 10;
 
+    public static final int REPAIR_MAX_LOST_PERCENT = 10;
+
+    /** After this much silence a server is repaired without an approval, however many have fallen silent with it. */
+    public static final long MAX_REPAIR_DEFERRAL_MS = 3_600_000;
+
     private Defaults() {}
 }

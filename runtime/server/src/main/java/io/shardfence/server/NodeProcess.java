@@ -244,7 +244,7 @@ public final class NodeProcess {
             server.start();
             watchClusterFile(runtime, server::setClusterFileNodes);
             return new NodeContext(
-                    file, node, runtime, client, server.getRaftHost(), server, null, server::getTopology, security);
+                    file, node, runtime, client, server.getRaftHost(), server, null, server::getTopology, env.version(), security);
         }
         CoordinatorNode coordinator = new CoordinatorNode(
                 env,
@@ -276,6 +276,7 @@ public final class NodeProcess {
                 null,
                 coordinator,
                 coordinator::getTopology,
+                env.version(),
                 security);
     }
 
@@ -302,6 +303,7 @@ public final class NodeProcess {
                         context.runtime().getMemoryBudget(),
                         context.runtime().getSocketBudget(),
                         context.client(),
+                        Objects.requireNonNull(context.serverNode()).getRouterLatencies(),
                         security == null ? null : security.respPassword()));
         Channel serverChannel =
                 context.bind(context.node().respPort(), ListenerSecurity::respSslContext, server::acceptConnection);

@@ -260,8 +260,16 @@ public final class AdminClient implements AutoCloseable {
 
     /** Probes every group. The reply is ok only if every shard serves and has a usable spare replica. */
     public CheckReply checkHealth() {
-        return runQuery(AdminRequest.newBuilder().setClusterHealth(ClusterHealthQuery.getDefaultInstance()))
-                .getClusterHealth();
+        return checkHealth(ClusterHealthQuery.getDefaultInstance());
+    }
+
+    /** As {@link #checkHealth()}, and the reply is not ok if a node is down, or if the loss of one zone would take a quorum. */
+    public CheckReply checkHealthStrictly() {
+        return checkHealth(ClusterHealthQuery.newBuilder().setStrict(true).build());
+    }
+
+    private CheckReply checkHealth(ClusterHealthQuery query) {
+        return runQuery(AdminRequest.newBuilder().setClusterHealth(query)).getClusterHealth();
     }
 
     /** Probes every group. The reply is ok only if each keeps a usable quorum without {@code node}. */

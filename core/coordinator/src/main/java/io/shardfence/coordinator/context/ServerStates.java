@@ -13,7 +13,7 @@ import java.util.Set;
  * @param available may receive replicas and leadership
  * @param lost are silent, stalled or have a damaged store, and their replicas are rebuilt even under a hold
  * @param leaving still run, and no hold or pause bars their removal
- * @param inMaintenance keep their replicas, but lead no shard
+ * @param inMaintenance keep their replicas, but lead no shard; this includes those whose repair is deferred
  */
 public record ServerStates(
         Set<Integer> available, Set<Integer> lost, Set<Integer> leaving, Set<Integer> inMaintenance) {
@@ -33,6 +33,21 @@ public record ServerStates(
         return node.hasMaintenanceEndTimeUs() && node.getMaintenanceEndTimeUs() > context.getNowUs();
     }
 
+    /** Returns the servers that would be repaired, now or after the repair timeout, had fewer fallen silent together. */
+    public static List<NodeInfo> listDeferredServers(LeaderContext context) {
+        return context.state().getTopology().getNodesList().stream()
+                .filter(node -> isRepairDeferred(context, node) && !isInMaintenance(context, node))
+                .toList();
+    }
+
+    private static boolean isRepairDeferred(LeaderContext context, NodeInfo node) {
+        return !node.getLeaving()
+                && context.liveness()
+                        .getMassOutages()
+                        .isDeferred(node.getId(), context.state().getSettings().getRepairTimeoutMs())
+                && !context.state().repairApprovals.isApproved(node.getId(), context.getNowUs());
+    }
+
     /** Returns whether {@code node} is among the {@link #lost} servers of the present topology, without classifying the others. */
     public static boolean isLost(LeaderContext context, int node) {
         NodeInfo info = context.state().membership.findNode(node);
@@ -46,7 +61,7 @@ public record ServerStates(
         long silentMs = context.liveness().getSilentMs(server.getId());
         return server.getLeaving()
                 ? silentMs >= LEAVING_SILENCE_TIMEOUT_MS
-                : silentMs >= context.state().getSettings().getRepairTimeoutMs() && !isInMaintenance(context, server);
+                : silentMs >= context.state().getSettings().getRepairTimeoutMs() && !isInMaintenance(context, server) && !isRepairDeferred(context, server);
     }
 
     public boolean needsReplacement(int server) {
@@ -68,7 +83,7 @@ public record ServerStates(
             if (context.state().nodes.canContinueRemoval(node)) {
                 leaving.add(id);
             }
-        } else if (isInMaintenance(context, node)) {
+        } else if (isInMaintenance(context, node) || isRepairDeferred(context, node)) {
             inMaintenance.add(id);
         } else if (context.liveness().isWorking(id)) {
             available.add(id);

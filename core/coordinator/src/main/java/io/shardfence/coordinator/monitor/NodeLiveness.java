@@ -35,6 +35,9 @@ public final class NodeLiveness {
 
     private final Int2ObjectLinkedOpenHashMap<ReceivedHealth> healthByGroup = new Int2ObjectLinkedOpenHashMap<>();
 
+    private final MassOutages massOutages = new MassOutages(this);
+    private final UserLatencies userLatencies;
+
     private record ReceivedHealth(GroupHealth health, long receivedMs) {}
 
     private static final class Entry {
@@ -64,6 +67,15 @@ public final class NodeLiveness {
     public NodeLiveness(Scheduler scheduler) {
         this.scheduler = scheduler;
         startMs = scheduler.getNowMs();
+        userLatencies = new UserLatencies(startMs);
+    }
+
+    public MassOutages getMassOutages() {
+        return massOutages;
+    }
+
+    public UserLatencies getUserLatencies() {
+        return userLatencies;
     }
 
     public void setNodes(List<NodeInfo> nodes) {
@@ -88,6 +100,7 @@ public final class NodeLiveness {
             entry.lastSteadyMs = isSteady(node) ? scheduler.getNowMs() : entry.lastSteadyMs;
             entry.hasWorked |= !entry.stalled;
             heartbeat.getSilentServersList().forEach(this::adoptSilence);
+            heartbeat.getLatenciesList().forEach(userLatencies::addCounts);
             heartbeat.getLedGroupsList().forEach(this::recordGroupHealth);
         }
     }

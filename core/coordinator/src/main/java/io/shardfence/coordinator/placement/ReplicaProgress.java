@@ -81,7 +81,12 @@ public final class ReplicaProgress {
 
     private long getRemainingBytes(ShardInfo shard, ServerStates servers) {
         List<Integer> targets = shard.getTargetReplicasList();
-        long unstartedCount = repair.getDeferredTargets().getOrDefault(shard.getId(), targets).stream()
+        // A hold bars every move that is no repair, and that includes the deferred ones.
+        boolean isHeld = context.state().holds.isHeld();
+        if (isHeld && shard.getChangePaused()) {
+            return 0;
+        }
+        long unstartedCount = (isHeld ? targets : repair.getDeferredTargets().getOrDefault(shard.getId(), targets)).stream()
                 .filter(server -> servers.needsReplacement(server) || !targets.contains(server))
                 .count();
         long rowBytes = getRowBytes(shard);

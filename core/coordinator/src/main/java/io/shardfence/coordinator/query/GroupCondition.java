@@ -112,6 +112,12 @@ record GroupCondition(
                 || members.stream().allMatch(member -> isUsable(member) && !stoppedNodes.contains(member.getNode()));
     }
 
+    /** Returns whether the present members would go on without {@code stoppedNodes}. */
+    boolean servesWithout(Set<Integer> stoppedNodes, IntPredicate isReachable) {
+        return hasQuorumWithout(List.copyOf(stoppedNodes), listVoters())
+                && keepsCommitWitnessWithout(stoppedNodes, isReachable);
+    }
+
     GroupProblem describeProblem(IntFunction<String> nodeNames) {
         List<String> reasons = new ArrayList<>();
         if (!isAvailable()) {

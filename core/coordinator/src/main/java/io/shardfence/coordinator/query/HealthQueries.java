@@ -77,7 +77,23 @@ public record HealthQueries(LeaderContext context, HealthProber prober) {
         }
         return request.hasCanRestart()
                 ? checkRestart(request.getCanRestart().getNode(), groups)
-                : AdminReply.newBuilder().setClusterHealth(checkHealth(groups).addAllRowArchives(listRowArchives()));
+                : AdminReply.newBuilder().setClusterHealth(checkHealth(groups, request.getClusterHealth().getStrict()).addAllRowArchives(listRowArchives()));
+    }
+
+    CheckReply.Builder checkHealth(List<GroupCondition> groups, boolean isStrict) {
+        HealthWarnings warnings = createWarnings(groups);
+        List<String> strictFailures = warnings.describeStrictFailures();
+        CheckReply.Builder reply = checkSpareReplicas(groups);
+        if (isStrict && reply.getOk() && !strictFailures.isEmpty()) {
+            reply.setOk(false).setSummary(String.join("; ", strictFailures));
+        } else {
+            reply.addAllWarnings(strictFailures);
+        }
+        return reply.addAllWarnings(warnings.describeWarnings()).addAllNotes(warnings.describeNotes());
+    }
+
+    HealthWarnings createWarnings(List<GroupCondition> groups) {
+        return new HealthWarnings(context, groups.stream().filter(group -> !isRetired(group)).toList());
     }
 
     private List<String> listRowArchives() {
@@ -88,7 +104,7 @@ public record HealthQueries(LeaderContext context, HealthProber prober) {
                 .toList();
     }
 
-    private CheckReply.Builder checkHealth(List<GroupCondition> groups) {
+    private CheckReply.Builder checkSpareReplicas(List<GroupCondition> groups) {
         List<GroupCondition> failing = groups.stream()
                 .filter(group -> group.getSpareCount() < getRequiredSpareCount(group))
                 .toList();

@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.query;
 
+import io.shardfence.coordinator.move.TransferLimits;
 import io.shardfence.coordinator.context.DailySchedule;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.context.QueryTask;
@@ -55,6 +56,9 @@ public record StatusQueries(
     private static final int MAX_WAITING_GROUP_COUNT = 1000;
     private static final int MAX_NAMED_SHARD_COUNT = 10;
     private static final int MOVES_PER_STEP = 1_024;
+    /** A century, which keeps the time within the range of every client's dates. */
+    private static final long MAX_RELEASE_DELAY_MS = 100L * 365 * 86_400_000;
+
     private static final long MIN_FOUNDER_SILENCE_MS = 5_000;
 
     StatusReply.Builder describeBriefStatus() {
@@ -99,6 +103,13 @@ public record StatusQueries(
                 .filter(group -> !group.isAvailable() || (health.isImpaired(group) && !health.isRetired(group)))
                 .toList();
         StatusReply.Builder status = describeBriefStatus();
+        HealthWarnings warnings = health.createWarnings(shards);
+        status.addAllWarnings(warnings.describeWarnings())
+                .addAllNotes(warnings.describeNotes())
+                .setUnwitnessedShardCount(warnings.listUnwitnessedShards().size())
+                .addAllUserLatencies(context.liveness().getUserLatencies().describeLatencies());
+        ServerStates.listDeferredServers(context).forEach(server -> status.addDeferredServers(server.getName()));
+        status.getHoldsBuilderList().stream().filter(Hold.Builder::hasReleaseAfterMs).forEach(this::addReleaseTime);
         BackupScheduler.describeSchedule(state).ifPresent(status::setBackupSchedule);
         boolean hasPendingWork = balancerQueries.describeBalancer(status);
         boolean isSettled = !state.isRolledBack() && moves.getAll().isEmpty() && !hasPendingWork;
@@ -142,6 +153,10 @@ public record StatusQueries(
         ShardsReply.Builder reply = ShardsReply.newBuilder()
                 .setSpareCoordinatorCount(health.assessCoordinators().getSpareCount());
         List<GroupCondition> conditions = health.assessShards();
+        List<GroupCondition> groups =
+                Stream.concat(Stream.of(health.assessCoordinators()), conditions.stream()).toList();
+        reply.setHealth(health.checkHealth(groups, false))
+                .setZoneDependentGroupCount(health.createWarnings(groups).countZoneDependentGroups());
         Int2IntLinkedOpenHashMap replicaCounts = new Int2IntLinkedOpenHashMap();
         for (ShardInfo shard : topology.getShardsList()) {
             reply.addShards(describeShard(shard, conditions.get(shard.getId())));
@@ -157,6 +172,9 @@ public record StatusQueries(
                     .setReplicaCount(replicaCounts.get(node.getId())));
             NodeSummary.Builder summary = reply.getNodesBuilder(reply.getNodesCount() - 1);
             describeDisk(summary, node.getId());
+            if (!node.getZone().isEmpty()) {
+                summary.setZone(node.getZone());
+            }
             new UpgradeQueries(context)
                     .findVersion(node.getId())
                     .ifPresent(version -> summary.setVersion(version.getRelease()));
@@ -165,6 +183,11 @@ public record StatusQueries(
             }
         }
         return reply.build();
+    }
+
+    private void addReleaseTime(Hold.Builder hold) {
+        long remainingMs = hold.getReleaseAfterMs() - context.state().holds.getLoggedAgeMs(hold.getStopId());
+        hold.setReleaseTimeUs(context.getNowUs() + 1000 * Math.max(0, Math.min(remainingMs, MAX_RELEASE_DELAY_MS)));
     }
 
     private void describeDisk(NodeSummary.Builder summary, int node) {
@@ -320,10 +343,19 @@ public record StatusQueries(
                 .setBytesTotal(Math.max(tracked.totalByteCount, tracked.copiedByteCount))
                 .setBytesDone(tracked.copiedByteCount)
                 .setAgeMs((context.getNowUs() - copy.getOpenTimeUs()) / 1000);
-        WaitReasons.explainMove(tracked).ifPresent(summary::setWaitingFor);
+        WaitReasons.explainMove(tracked).or(() -> explainSlowMove(tracked)).ifPresent(summary::setWaitingFor);
         return copy.getJob().isEmpty()
                 ? summary.build()
                 : summary.setJob(copy.getJob()).build();
+    }
+
+    /** Names the shard or the resource that limits a move whose copy reports no wait of its own. */
+    private Optional<String> explainSlowMove(TrackedCopy tracked) {
+        long defaultBudgetUs = context.state().getSettings().getLatencyBudgetUs();
+        ActiveJob job = context.state().jobs.findActive(tracked.copy.getJob());
+        long budgetUs = job == null ? defaultBudgetUs : job.findLatencyBudgetUs().orElse(defaultBudgetUs);
+        return WaitReasons.explainShards(context, List.of(tracked.copy.getDonor(), tracked.copy.getRecipient()))
+                .or(() -> TransferLimits.explainLimit(context, List.of(tracked), budgetUs));
     }
 
     private static String describePhase(TrackedCopy tracked) {

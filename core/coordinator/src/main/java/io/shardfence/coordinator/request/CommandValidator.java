@@ -104,7 +104,7 @@ final class CommandValidator {
                         command.getRestoreVolumes().getUnmarked()
                                 || !command.getRestoreVolumes().getAcceptDataLoss(),
                         "accept_data_loss needs unmarked");
-            case START_SCRUB, FINALIZE_UPGRADE, RESUME_HISTORY -> {}
+            case START_SCRUB, APPROVE_REPAIR, FINALIZE_UPGRADE, RESUME_HISTORY -> {}
             case ADD_SHARDS ->
                 problems.checkRange("count", command.getAddShards().getCount(), 1, Limits.MAX_SHARD_COUNT);
             case BEGIN_RESTORE -> {
@@ -225,6 +225,7 @@ final class CommandValidator {
             problems.checkRange(
                     "repair_timeout_ms", settings.getRepairTimeoutMs(), MIN_REPAIR_TIMEOUT_MS, Long.MAX_VALUE);
         }
+        problems.checkRange("repair_max_lost_percent", settings.getRepairMaxLostPercent(), 0, 100);
         problems.checkRange("stop_grace_ms", settings.getStopGraceMs(), 0, MAX_STOP_GRACE_MS);
         problems.checkRange("server_bytes_per_second", settings.getServerBytesPerSecond(), 0, Long.MAX_VALUE);
         checkLatencyBudget(settings.getLatencyBudgetUs());

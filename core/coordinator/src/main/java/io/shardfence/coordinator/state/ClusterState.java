@@ -63,6 +63,7 @@ public final class ClusterState implements CoordinatorView {
     public final DecisionHistory decisions;
     public final DiscardedCoordinators discardedCoordinators;
     public final RecoveryActions recovery;
+    public final RepairApprovals repairApprovals;
     final MoveActions moves;
     final JobActions jobActions;
     final RepositoryJobActions repositoryJobs;
@@ -87,6 +88,7 @@ public final class ClusterState implements CoordinatorView {
         settings = Settings.newBuilder()
                 .setLatencyBudgetUs(Defaults.LATENCY_BUDGET_US)
                 .setSplitChunkBytes(Defaults.SPLIT_CHUNK_BYTES)
+                .setRepairMaxLostPercent(Defaults.REPAIR_MAX_LOST_PERCENT)
                 .mergeFrom(checkpoint.getSettings())
                 .build();
         checkpoint.getCopyRatesList().forEach(rate -> copyRates.put(rate.getBottleneck(), rate));
@@ -109,6 +111,7 @@ public final class ClusterState implements CoordinatorView {
         loads = new LoadJobActions(this, context);
         nodes = new NodeActions(this, context);
         splits = new SplitActions(this, context);
+        repairApprovals = new RepairApprovals(this, context, checkpoint);
         recovery = new RecoveryActions(this, context, checkpoint);
         discardedCoordinators = new DiscardedCoordinators(this, checkpoint);
     }
@@ -181,6 +184,7 @@ public final class ClusterState implements CoordinatorView {
         backups.saveCheckpoint(checkpoint);
         schedule.saveCheckpoint(checkpoint);
         volumes.saveCheckpoint(checkpoint);
+        repairApprovals.saveCheckpoint(checkpoint);
         return recovery.getRecord().hasHistory() ? checkpoint.setRecovery(recovery.getRecord()) : checkpoint;
     }
 

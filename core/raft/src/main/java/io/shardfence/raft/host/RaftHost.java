@@ -1,5 +1,6 @@
 package io.shardfence.raft.host;
 
+import io.shardfence.protocol.env.DiskUsage;
 import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.env.DamagedStores;
 import io.shardfence.protocol.env.Environment;
@@ -438,6 +439,17 @@ public final class RaftHost {
     /** Returns the elections that this process has won since it started, leader transfers included. */
     public long getElectionCount() {
         return host.electionCount;
+    }
+
+    /** Returns the groups whose replica leads, or follows a live leader. */
+    public List<Integer> listGroupsWithLeader() {
+        return getGroups().stream()
+                .filter(group -> host.groups.get((int) group).getLeader() != 0)
+                .toList();
+    }
+
+    public DiskUsage getDiskUsage() {
+        return host.stateStore.getDiskUsage();
     }
 
     /** Returns the number of groups that this process leads. */

@@ -1,5 +1,7 @@
 package io.shardfence.shard.node;
 
+import io.shardfence.protocol.LatencyRecorder;
+import io.shardfence.protocol.wire.LatencySource;
 import io.shardfence.protocol.CoordinatorTokens;
 import io.shardfence.protocol.NodeHistory;
 import io.shardfence.protocol.Protos;
@@ -93,12 +95,14 @@ public final class ServerNode implements Endpoint {
     private final CoordinatorLinks coordinatorLinks;
     private final ReplicaSizes replicaSizes;
     private final RetainedShards retainedShards;
+    private final LatencyRecorder routerLatencies = new LatencyRecorder(LatencySource.LATENCY_SOURCE_ROUTER);
     private Consumer<Topology> topologyListener = topology -> {};
     private List<Integer> savedCoordinators = List.of();
     private List<Integer> assignedShards = List.of();
     private int unsavedTopologyCount;
     private boolean hasReplacedStores;
     private long coordinatorHeartbeatTimeMs;
+    private long leaderHeartbeatExpiryMs = Long.MIN_VALUE;
 
     /** {@code seed} has version 0 and supplies addresses until a coordinator sends the topology. */
     public ServerNode(
@@ -236,6 +240,28 @@ public final class ServerNode implements Endpoint {
     /** Returns how many attempts at reads and writes this server has answered with {@code code}. */
     public long getResultCount(ResultCode code) {
         return server.replies().getResultCount(code);
+    }
+
+    /** The routers of this process record their operations here, from any thread. */
+    public LatencyRecorder getRouterLatencies() {
+        return routerLatencies;
+    }
+
+    public LatencyRecorder getServerLatencies() {
+        return server.replies().getLatencies();
+    }
+
+    /** Returns why a load balancer should send no client to the router of this server. A loss of the coordinators alone is no reason. */
+    public Optional<String> explainUnreadiness() {
+        if (markerKeeper.isParked() || !history.isVerified()) {
+            return Optional.of("it is not verified");
+        } else if (!raftHost.checkIsolation().isEmpty()) {
+            return Optional.of("it reaches none of the servers that share its shards");
+        }
+        boolean hearsLeader = server.getNowMs() < leaderHeartbeatExpiryMs;
+        return hearsLeader || 2 * raftHost.listGroupsWithLeader().size() > raftHost.getGroups().size()
+                ? Optional.empty()
+                : Optional.of("it hears neither a coordinator leader nor the leaders of most of its shards");
     }
 
     public int getPendingOperationCount() {
@@ -465,6 +491,7 @@ public final class ServerNode implements Endpoint {
         CoordinatorHeartbeat heartbeat = TopologyDeltas.expandDeltas(received, getTopology());
         coordinatorHeartbeatTimeMs = server.getNowMs();
         if (heartbeat.getFromLeader()) {
+            leaderHeartbeatExpiryMs = server.getNowMs() + COORDINATOR_SILENCE_TIMEOUT_MS;
             recoveryResponder.onLeaderHeartbeat(coordinator);
             server.copyScheduler().onCoordinatorContact();
         }
@@ -601,6 +628,8 @@ public final class ServerNode implements Endpoint {
                 .addAllRowArchives(server.savedRows().listRowArchives().stream()
                         .limit(MAX_REPORTED_ARCHIVE_COUNT)
                         .toList())
+                .addAllLatencies(routerLatencies.takeIncrements())
+                .addAllLatencies(getServerLatencies().takeIncrements())
                 .setSavedFileCount(savedFiles.size())
                 .setFirstSavedFile(savedFiles.isEmpty() ? "" : savedFiles.get(0))
                 .addAllLedGroups(raftHost.describeLedGroups()));

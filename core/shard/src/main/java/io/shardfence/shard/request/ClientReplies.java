@@ -1,5 +1,8 @@
 package io.shardfence.shard.request;
 
+import io.shardfence.protocol.LatencyRecorder;
+import io.shardfence.protocol.wire.LatencySource;
+import io.shardfence.protocol.env.Scheduler;
 import io.shardfence.protocol.env.DeferredTask;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.Lane;
@@ -27,6 +30,8 @@ public final class ClientReplies {
     private final DeferredTask flush;
     private final Int2ObjectLinkedOpenHashMap<Batch> batches = new Int2ObjectLinkedOpenHashMap<>();
     private final long[] resultCounts = new long[MAX_RESULT_CODE + 1];
+    private final LatencyRecorder latencies = new LatencyRecorder(LatencySource.LATENCY_SOURCE_SERVER);
+    private final Scheduler scheduler;
     private final LogicalClock clock;
     private final LateWriteGuard writeGuard;
     private final ReadScheduler readScheduler;
@@ -36,7 +41,7 @@ public final class ClientReplies {
 
     public ClientReplies(Environment env) {
         network = env.network();
-
+        scheduler = env.scheduler();
         flush = new DeferredTask(env.scheduler(), this::sendAll);
         clock = new LogicalClock(env.random());
         writeGuard = new LateWriteGuard(this, env.tracer());
@@ -75,6 +80,9 @@ public final class ClientReplies {
         }
 
         resultCounts[result.getCodeValue()]++;
+        if (result.getCode() == ResultCode.RESULT_CODE_OK || result.getCode() == ResultCode.RESULT_CODE_NO_MATCH) {
+            latencies.recordOperation(!pending.isRead(), 1000 * (scheduler.getNowMs() - pending.arrivalMs()), false);
+        }
         pendingCount--;
         pendingBytes -= pending.getByteCount();
         Batch batch = getBatch(pending.peer());
@@ -101,6 +109,10 @@ public final class ClientReplies {
 
     void announceLeadership(int peer, int shard) {
         getBatch(peer).reply.addLedShards(shard);
+    }
+
+    public LatencyRecorder getLatencies() {
+        return latencies;
     }
 
     public int getPendingCount() {

@@ -1,5 +1,6 @@
 package io.shardfence.server.http;
 
+import io.shardfence.server.node.ListenerSecurity;
 import io.shardfence.httpapi.HttpApi;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
@@ -27,6 +28,10 @@ record MetricsHandler(NodeContext context, QueryGate gate) {
     private CompletableFuture<Response> collectMetrics(int timeoutMs, Executor encoder) {
         MetricSet metrics = new MetricSet();
         NodeMetrics.addLogicMetrics(metrics, context);
+        ListenerSecurity security = context.security();
+        if (security != null) {
+            NodeMetrics.addCertificateMetrics(metrics, security.certificates());
+        }
         return queryLeader(AdminRequest.newBuilder().setStatus(StatusQuery.getDefaultInstance()), timeoutMs)
                 .thenCombineAsync(
                         queryLeader(AdminRequest.newBuilder().setShards(ShardsQuery.getDefaultInstance()), timeoutMs),

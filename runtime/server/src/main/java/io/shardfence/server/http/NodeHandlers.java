@@ -1,5 +1,7 @@
 package io.shardfence.server.http;
 
+import java.util.Optional;
+import io.shardfence.shard.ServerNode;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.shardfence.httpapi.HttpApi;
@@ -34,7 +36,8 @@ record NodeHandlers(NodeContext context, AuditOutbox outbox) {
 
     List<Route> createRoutes() {
         return List.of(
-                new Route("GET", HttpApi.HEALTH_PATH, Route.Access.PUBLIC, request -> reportHealth()),
+                new Route("GET", HttpApi.HEALTH_PATH, Route.Access.PUBLIC, request -> reportHealth(Optional.empty())),
+                new Route("GET", HttpApi.READY_PATH, Route.Access.PUBLIC, request -> reportHealth(explainUnreadiness())),
                 new Route("GET", HttpApi.NODE_PATH, Route.Access.READ_ONLY, request -> describeNode()),
                 new Route("POST", HttpApi.RECOVER_PATH, Route.Access.OPERATOR, this::recoverReplicas));
     }
@@ -59,12 +62,22 @@ record NodeHandlers(NodeContext context, AuditOutbox outbox) {
                 .toList();
     }
 
-    private CompletableFuture<Response> reportHealth() {
+    private Optional<String> explainUnreadiness() {
+        ServerNode server = context.serverNode();
+        if (server != null) {
+            return server.explainUnreadiness();
+        }
+        return context.raftHost().listGroupsWithLeader().isEmpty()
+                ? Optional.of("it hears no coordinator leader")
+                : Optional.empty();
+    }
+
+    private CompletableFuture<Response> reportHealth(Optional<String> problem) {
         HealthReply.Builder reply = HealthReply.newBuilder()
-                .setStatus("ok")
+                .setStatus(problem.orElse("ok"))
                 .setNode(context.node().name())
                 .setRole(context.node().toNodeInfo().getRole());
-        return completedFuture(Response.createJson(200, reply.build()));
+        return completedFuture(Response.createJson(problem.isEmpty() ? 200 : 503, reply.build()));
     }
 
     private CompletableFuture<Response> describeNode() {

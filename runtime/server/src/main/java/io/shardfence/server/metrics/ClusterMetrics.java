@@ -37,6 +37,20 @@ public final class ClusterMetrics {
                 "backup_age_seconds",
                 "Time since the cut of the last backup that finished, or since 1970 if none has.",
                 Math.max(0, status.getTimeUs() - status.getLastBackup().getTimeUs()) / 1e6);
+        metrics.addGauge(
+                "recovery_point_timestamp_seconds",
+                "The cut of the last backup that finished, or 0 if none has. The loss of the cluster would lose the later writes.",
+                (double) status.getLastBackup().getTimeUs() / 1e6);
+        metrics.addGauge(
+                "rolled_back", "1 while the coordinators have lost entries.", status.getRolledBack() ? 1 : 0);
+        metrics.addGauge(
+                "unwitnessed_shards",
+                "Shards without commit witnesses, in a cluster of at least five servers.",
+                status.getUnwitnessedShardCount());
+        metrics.addGauge(
+                "repair_deferred_servers",
+                "Silent servers whose repair waits for an approval.",
+                status.getDeferredServersCount());
         addScheduleMetrics(metrics, status);
         addScrubMetrics(metrics, status.getScrub(), status.getTimeUs());
         metrics.addGauge(
@@ -87,7 +101,23 @@ public final class ClusterMetrics {
             addSpareReplicas(metrics, shard.getShard(), shard.getSpareReplicaCount());
         }
         addSpareReplicas(metrics, Groups.COORDINATOR, reply.getSpareCoordinatorCount());
+        metrics.addGauge(
+                "groups_without_spare",
+                "Groups that fail the health check, because they are unavailable or have no spare replica.",
+                reply.getHealth().getProblemCount());
+        metrics.addGauge(
+                "zone_dependent_groups",
+                "Groups that serve, but would not after the loss of one zone.",
+                reply.getZoneDependentGroupCount());
         for (NodeSummary node : reply.getNodesList()) {
+            metrics.addGauge(
+                    "node_maintenance",
+                    "1 while a node is in maintenance.",
+                    node.hasMaintenanceEndTimeUs() ? 1 : 0,
+                    "node",
+                    node.getName(),
+                    "zone",
+                    node.getZone());
             metrics.addGauge(
                     "node_alive",
                     "1 if the coordinator leader hears a node.",

@@ -1,5 +1,9 @@
 package io.shardfence.server.metrics;
 
+import io.shardfence.protocol.wire.LatencyCounts;
+import io.shardfence.protocol.LatencyBuckets;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
@@ -19,6 +23,7 @@ public final class MetricSet {
 
     private final Map<String, GaugeSnapshot.Builder> gauges = new LinkedHashMap<>();
     private final Map<String, CounterSnapshot.Builder> counters = new LinkedHashMap<>();
+    private final Map<String, HistogramSnapshot.Builder> histograms = new LinkedHashMap<>();
 
     /** {@code labels} alternates names and values. */
     void addGauge(String name, String help, double value, String... labels) {
@@ -41,10 +46,29 @@ public final class MetricSet {
                         .build());
     }
 
+    /** Exposes one bucket for each doubling. */
+    void addHistogram(String name, String help, LatencyCounts counts, String... labels) {
+        ClassicHistogramBuckets.Builder buckets = ClassicHistogramBuckets.builder();
+        for (int bucket = 0; bucket < LatencyBuckets.COUNT - 1; bucket += 2) {
+            buckets.bucket(
+                    (double) LatencyBuckets.getUpperBoundUs(bucket) / 1e6,
+                    LatencyBuckets.getCount(counts, bucket) + (bucket == 0 ? 0 : LatencyBuckets.getCount(counts, bucket - 1)));
+        }
+        buckets.bucket(Double.POSITIVE_INFINITY, LatencyBuckets.getCount(counts, LatencyBuckets.COUNT - 1));
+        histograms.computeIfAbsent(
+                        name, key -> HistogramSnapshot.builder().name(PREFIX + name).help(help))
+                .dataPoint(HistogramSnapshot.HistogramDataPointSnapshot.builder()
+                        .classicHistogramBuckets(buckets.build())
+                        .sum((double) counts.getTotalUs() / 1e6)
+                        .labels(Labels.of(labels))
+                        .build());
+    }
+
     public byte[] formatText() {
         MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
         gauges.values().forEach(gauge -> snapshots.metricSnapshot(gauge.build()));
         counters.values().forEach(counter -> snapshots.metricSnapshot(counter.build()));
+        histograms.values().forEach(histogram -> snapshots.metricSnapshot(histogram.build()));
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         try {
             PrometheusTextFormatWriter.create().write(output, snapshots.build());

@@ -1,5 +1,9 @@
 package io.shardfence.server.node;
 
+import java.util.stream.Collectors;
+import java.util.List;
+import java.util.stream.Stream;
+import java.util.Map;
 import io.netty.handler.ssl.SslContext;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.ConfigException;
@@ -7,6 +11,7 @@ import io.shardfence.config.Credentials;
 import io.shardfence.config.NodeEntry;
 import io.shardfence.transport.TlsContexts;
 import java.net.InetAddress;
+import java.security.cert.X509Certificate;
 import java.net.UnknownHostException;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +21,8 @@ public record ListenerSecurity(
         SslContext respSslContext,
         String operatorToken,
         String readOnlyToken,
-        String respPassword) {
+        String respPassword,
+        Map<String, List<X509Certificate>> certificates) {
     /** Returns null for a loopback node of a cluster without credentials, and refuses any other node without them. */
     public static @Nullable ListenerSecurity load(ClusterFile file, NodeEntry node) {
         Credentials credentials = file.getCredentials();
@@ -29,7 +35,9 @@ public record ListenerSecurity(
                 TlsContexts.createHalfClosableContext(credentials),
                 credentials.readOperatorToken(),
                 credentials.readReadOnlyToken(),
-                credentials.readRespPassword());
+                credentials.readRespPassword(),
+                Stream.of(Credentials.CA_CERTIFICATE, Credentials.NODE_CERTIFICATE)
+                        .collect(Collectors.toMap(name -> name, name -> List.of(credentials.readCertificate(name)))));
         if (security.operatorToken.equals(security.readOnlyToken)) {
             throw new ConfigException(
                     "the operator and read-only tokens in " + credentials.directory() + " must differ");

@@ -1,5 +1,6 @@
 package io.shardfence.server.node;
 
+import io.shardfence.protocol.env.NodeVersion;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import io.shardfence.config.ClusterFile;
@@ -35,6 +36,7 @@ public record NodeContext(
         @Nullable ServerNode serverNode,
         @Nullable CoordinatorNode coordinatorNode,
         Supplier<Topology> topology,
+        NodeVersion version,
         @Nullable ListenerSecurity security) {
 
     /** It is confined to the event loop. */

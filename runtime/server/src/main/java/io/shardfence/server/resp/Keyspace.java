@@ -1,5 +1,6 @@
 package io.shardfence.server.resp;
 
+import io.shardfence.protocol.LatencyRecorder;
 import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
 import io.shardfence.protocol.env.Scheduler.Cancellable;
@@ -47,8 +48,16 @@ interface Keyspace {
 
     void findCursor(long handle, Consumer<QueryResult> callback);
 
-    static Keyspace create(ClusterClient client) {
+    /** Counts a finished read or write for the metrics. */
+    default void recordLatency(boolean isWrite, long durationUs, boolean isFailure) {}
+
+    static Keyspace create(ClusterClient client, LatencyRecorder latencies) {
         return new Keyspace() {
+            @Override
+            public void recordLatency(boolean isWrite, long durationUs, boolean isFailure) {
+                latencies.recordOperation(isWrite, durationUs, isFailure);
+            }
+
             @Override
             public Cancellable execute(
                     Caller caller,

@@ -238,6 +238,7 @@ final class OperationWindow {
     private final class QueuedOperation extends KeyQueues.Member {
         private long index = nextIndex++;
         private long arrivalSeconds = outageClock.getCommandArrivalSeconds();
+        private final long creationNs = outageClock.getNowNs();
         private final OperationKind kind;
         private final TagTransaction work;
         private final Consumer<DataResult> callback;
@@ -318,11 +319,32 @@ final class OperationWindow {
         void finishOperation(DataResult result) {
             operationCount--;
             keyQueues.finishOperation(this);
+            if (members.isEmpty()) {
+                recordLatency(result);
+            } else {
+                members.forEach(member -> member.recordLatency(result));
+            }
             callback.accept(
                     isSingleStep && Transactions.isTransaction(kind)
                             ? work.getStepResults(result).get(0)
                             : result);
             releaseMemory();
+        }
+
+        /** The parts of a large read count as their operation. A failed watch, or an invalid request, is no failure of the cluster. */
+        private void recordLatency(DataResult result) {
+            if (holdsKeys() || isSingleStep) {
+                keyspace.recordLatency(
+                        isWrite(),
+                        TimeUnit.NANOSECONDS.toMicros(outageClock.getNowNs() - creationNs),
+                        isClusterFailure(result) && !result.equals(CANCELLED_RESULT) && result.status() != DataResult.Status.INVALID);
+            }
+        }
+
+        private static boolean isClusterFailure(DataResult result) {
+            return result.isFailure()
+                    && !result.equals(TagTransaction.WATCH_FAILED)
+                    && !result.equals(TagTransaction.RESULT_TOO_LARGE);
         }
 
         private void onResult(DataResult result) {
@@ -343,9 +365,7 @@ final class OperationWindow {
                 releaseMemory();
                 new LargeRead(work.steps(), memory, OperationWindow.this::addPart, this::finishOperation).start();
             } else {
-                if (result.isFailure()
-                        && !result.equals(TagTransaction.WATCH_FAILED)
-                        && !result.equals(TagTransaction.RESULT_TOO_LARGE)) {
+                if (isClusterFailure(result)) {
                     outageClock.recordFailure(startNs);
                 }
                 recentValueBytes = Math.max(valueBytes, recentValueBytes - recentValueBytes / 16);

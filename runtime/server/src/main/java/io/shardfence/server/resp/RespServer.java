@@ -1,5 +1,6 @@
 package io.shardfence.server.resp;
 
+import io.shardfence.protocol.LatencyRecorder;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -78,8 +79,9 @@ public final class RespServer {
             MemoryBudget budget,
             SocketBudget sockets,
             ClusterClient client,
+            LatencyRecorder latencies,
             @Nullable String password) {
-        this(executor, budget, sockets, Keyspace.create(client), TcpState::readState, password);
+        this(executor, budget, sockets, Keyspace.create(client, latencies), TcpState::readState, password);
     }
 
     /** Sets the TCP options that the connections of {@code listener} need before they are accepted. */

@@ -1,0 +1,119 @@
+package io.shardfence.coordinator.query;
+
+import io.shardfence.coordinator.context.LeaderContext;
+import java.util.TreeSet;
+import io.shardfence.coordinator.context.ServerStates;
+import io.shardfence.protocol.Groups;
+import io.shardfence.protocol.Defaults;
+import java.util.stream.Stream;
+import java.util.ArrayList;
+import io.shardfence.protocol.wire.NodeRole;
+import java.util.List;
+import java.util.Set;
+import java.util.Map;
+import java.util.TreeMap;
+import io.shardfence.protocol.wire.NodeInfo;
+import io.shardfence.coordinator.state.Membership;
+/** Describes the risks that remain while every group has a spare replica. {@code groups} includes the coordinators. */
+record HealthWarnings(LeaderContext context, List<GroupCondition> groups) {
+    private static final int MAX_LISTED_NAME_COUNT = 10;
+    private static final int WITNESSED_REPLICA_COUNT = 3;
+    private static final int MIN_WITNESSED_SERVER_COUNT = 5;
+
+    List<String> describeWarnings() {
+        List<String> warnings = new ArrayList<>();
+        List<NodeInfo> deferredServers = ServerStates.listDeferredServers(context);
+        if (!deferredServers.isEmpty()) {
+            long silentMs = deferredServers.stream()
+                    .mapToLong(server -> context.liveness().getSilentMs(server.getId()))
+                    .max()
+                    .orElseThrow();
+            warnings.add("the repair of " + joinNames(deferredServers.stream().map(NodeInfo::getName).toList())
+                    + " is deferred for up to " + Math.max(1, (Defaults.MAX_REPAIR_DEFERRAL_MS - silentMs) / 60_000)
+                    + " more minutes, because more servers than --repair-max-lost allows fell silent together; start them, or run"
+                    + " `shardfence repair approve` if they will not return");
+        }
+        List<Integer> shards = listUnwitnessedShards();
+        if (!shards.isEmpty()) {
+            warnings.add("no commit witnesses in " + joinNames(shards.stream().map(Groups::formatName).toList())
+                    + ": a power cut that one machine does not survive would need an operator. A shard needs two running servers"
+                    + " besides those of its replicas, which share no zone or host with each other and a replica");
+        }
+        return warnings;
+    }
+
+    /** Returns the reasons for which only a strict check fails. */
+    List<String> describeStrictFailures() {
+        List<String> failures = new ArrayList<>();
+        List<String> downNodes = context.state().getTopology().getNodesList().stream()
+                .filter(node -> !context.liveness().isReachable(node.getId()))
+                .map(NodeInfo::getName)
+                .toList();
+        if (!downNodes.isEmpty()) {
+            failures.add(joinNames(downNodes) + (downNodes.size() == 1 ? " is down" : " are down"));
+        }
+        Map<String, List<String>> groupsByZone = new TreeMap<>();
+        groups.forEach(group -> listCriticalZones(group)
+                .forEach(zone -> groupsByZone
+                        .computeIfAbsent(zone, unused -> new ArrayList<>())
+                        .add(Groups.formatName(group.group()))));
+        groupsByZone.entrySet().stream()
+                .limit(MAX_LISTED_NAME_COUNT)
+                .forEach(zone -> failures.add(
+                        "the loss of zone " + zone.getKey() + " would take the quorum of " + joinNames(zone.getValue())));
+        return failures;
+    }
+
+    List<String> describeNotes() {
+        return hasServersForWitnesses() || context.state().membership.getReplicaCount() != WITNESSED_REPLICA_COUNT
+                ? List.of()
+                : List.of("with fewer than " + MIN_WITNESSED_SERVER_COUNT + " servers the shards have no commit witnesses, so a"
+                        + " power cut that one machine does not survive needs an operator");
+    }
+
+    int countZoneDependentGroups() {
+        return (int) groups.stream().filter(group -> !listCriticalZones(group).isEmpty()).count();
+    }
+
+    /** A shard whose leader has sent no heartbeat yet is not judged. */
+    List<Integer> listUnwitnessedShards() {
+        if (!hasServersForWitnesses()) {
+            return List.of();
+        }
+        return groups.stream()
+                .filter(group -> group.group() != Groups.COORDINATOR
+                        && group.isServing()
+                        && group.commitWitnesses().isEmpty()
+                        && group.listVoters().size() == WITNESSED_REPLICA_COUNT
+                        && context.liveness().findGroupHealth(group.group()) != null)
+                .map(GroupCondition::group)
+                .toList();
+    }
+
+    private boolean hasServersForWitnesses() {
+        return Membership.getMembers(context.state().getTopology(), NodeRole.NODE_ROLE_SERVER).size()
+                >= MIN_WITNESSED_SERVER_COUNT;
+    }
+
+    /** Nodes without a zone form none. */
+    private List<String> listCriticalZones(GroupCondition group) {
+        Map<String, Set<Integer>> nodesByZone = new TreeMap<>();
+        Stream.concat(group.listVoters().stream(), group.commitWitnesses().stream())
+                .map(node -> context.state().membership.findNode(node))
+                .filter(node -> node != null && !node.getZone().isEmpty())
+                .forEach(node -> nodesByZone
+                        .computeIfAbsent(node.getZone(), unused -> new TreeSet<>())
+                        .add(node.getId()));
+        nodesByZone
+                .values()
+                .removeIf(nodes -> !group.isAvailable() || group.servesWithout(nodes, context.liveness()::isReachable));
+        return List.copyOf(nodesByZone.keySet());
+    }
+
+    private static String joinNames(List<String> names) {
+        int omittedCount = names.size() - MAX_LISTED_NAME_COUNT;
+        return omittedCount > 0
+                ? String.join(", ", names.subList(0, MAX_LISTED_NAME_COUNT)) + " and " + omittedCount + " more"
+                : String.join(", ", names);
+    }
+}
