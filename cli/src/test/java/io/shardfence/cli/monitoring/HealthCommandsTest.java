@@ -1,5 +1,7 @@
 package io.shardfence.cli.monitoring;
 
+import org.awaitility.Awaitility;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.cli.fixture.TestCluster;
@@ -48,6 +50,28 @@ class HealthCommandsTest {
         listNames(NodeEntry.Role.COORDINATOR).forEach(cluster::killNode);
         assertThat(cluster.runCli("health", "--timeout", "1s").expectExitCode(3).out())
                 .contains("the coordinators did not answer");
+    }
+
+    @Test
+    void routerStaysReadyWithoutCoordinatorsButNotWhenItIsCutOff() throws Exception {
+        TestCluster.waitUntil("health", () -> cluster.runCli("health", "--strict").exitCode() == 0);
+        assertThat(cluster.sendGet("server-1", "/ready").status()).isEqualTo(200);
+
+        for (String coordinator : listNames(NodeEntry.Role.COORDINATOR)) {
+            cluster.pauseNode(coordinator);
+        }
+        Awaitility.await("the router stays ready")
+                .during(Duration.ofSeconds(6))
+                .atMost(Duration.ofMinutes(2))
+                .until(() -> cluster.sendGet("server-1", "/ready").status() == 200);
+
+        cluster.pauseNode("server-2");
+        cluster.pauseNode("server-3");
+        TestCluster.waitUntil("the router is not ready", () -> cluster.sendGet("server-1", "/ready").status() == 503);
+        assertThat(cluster.sendGet("server-1", "/health").status()).isEqualTo(200);
+
+        cluster.signalNode("server-2", "CONT");
+        TestCluster.waitUntil("the router is ready again", () -> cluster.sendGet("server-1", "/ready").status() == 200);
     }
 
     private List<String> listNames(NodeEntry.Role role) {

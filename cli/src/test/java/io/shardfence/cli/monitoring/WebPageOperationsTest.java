@@ -1,5 +1,7 @@
 package io.shardfence.cli.monitoring;
 
+import java.util.Random;
+import redis.clients.jedis.Jedis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.cli.fixture.Browser;
@@ -68,6 +70,46 @@ class WebPageOperationsTest {
 
         cluster.killNode("coordinator-1");
         browser.waitForElement("#error:not([hidden]):contains(This node does not answer)");
+    }
+
+    @Test
+    void showsLatencyBeforeAndDuringASlowJobThenTheBackupAndAHoldsExpiry() throws Exception {
+        openPage();
+        assertThat(browser.waitForElement("#backups td").select("#backups td").text()).isEqualTo("None has finished");
+        TestCluster.waitUntil("the page shows the writes", () -> {
+            writeRows();
+            return browser.evaluateScript("document.getElementById('latency').innerText").contains("Writes of Redis clients");
+        });
+        cluster.runCli("balancer", "set", "--server-rate", "16KiB/s").expectExitCode(0);
+        cluster.getAdmin().drain("slow", 1);
+
+        browser.waitForElement("#latency td[data-label=p99 before]:matches(\\d ms)");
+        browser.waitForElement("#moves td:contains(the --server-rate of server)");
+
+        cluster.getAdmin().abort("abort", "slow");
+        cluster.runCli("balancer", "set", "--server-rate", "unlimited").expectExitCode(0);
+        cluster.runCli("backup", "--repository", cluster.getDirectory().resolve("repository").toString())
+                .expectExitCode(0);
+        browser.waitForElement("#backups tr:contains(Last finished):contains("
+                + cluster.getAdmin().getStatus().getLastBackup().getBackup() + ")");
+
+        cluster.sendPost("coordinator-1", "/v1/stop", "{\"id\":\"expiring\",\"release_after_ms\":36000000}");
+        cluster.getAdmin().stop("lasting");
+        Document page = browser.waitForElement("#holds code:contains(lasting)");
+        assertThat(page.select("#holds td[data-label=Expires]").eachText())
+                .satisfiesExactlyInAnyOrder(
+                        text -> assertThat(text).startsWith("in 10.0 h"), text -> assertThat(text).isEqualTo("never"));
+    }
+
+    /** The values do not compress. */
+    private void writeRows() {
+        try (Jedis jedis = new Jedis("127.0.0.1", cluster.getFirstServer().respPort(), 60_000)) {
+            byte[] value = new byte[32 << 10];
+            for (int index = 0; index < 200; index++) {
+                new Random(index).nextBytes(value);
+                jedis.set(new byte[] {(byte) index}, value);
+            }
+        }
     }
 
     @Test

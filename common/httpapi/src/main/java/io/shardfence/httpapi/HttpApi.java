@@ -18,6 +18,7 @@ public final class HttpApi {
     public static final PathTemplate HEALTH_PATH = new PathTemplate("/health");
     public static final PathTemplate READY_PATH = new PathTemplate("/ready");
     public static final PathTemplate METRICS_PATH = new PathTemplate("/metrics");
+    public static final PathTemplate TARGETS_PATH = new PathTemplate("/metrics/targets");
     public static final PathTemplate OPENAPI_PATH = new PathTemplate("/v1/openapi.json");
     public static final PathTemplate NODE_PATH = new PathTemplate("/v1/node");
     public static final PathTemplate RECOVER_PATH = new PathTemplate("/v1/recover");

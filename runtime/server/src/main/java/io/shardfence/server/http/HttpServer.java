@@ -73,7 +73,7 @@ public final class HttpServer implements Listener {
         routes.addAll(nodeHandlers.createRoutes());
         routes.addAll(new BackupHandlers(context.clusterFile(), dataDirectory, backupExecutor, commandRunner, backupLog)
                 .createRoutes());
-        routes.add(new MetricsHandler(context, gates.small()).createRoute());
+        routes.addAll(new MetricsHandler(context, gates.small()).createRoutes());
         routes.addAll(StaticHandlers.createRoutes(gates.small()));
         RequestGuard guard = new RequestGuard(
                 context.clusterFile().clusterId(), context.node().host(), context.security());

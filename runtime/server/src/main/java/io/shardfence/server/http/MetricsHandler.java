@@ -1,5 +1,9 @@
 package io.shardfence.server.http;
 
+import java.util.Map;
+import io.shardfence.httpapi.Json;
+import io.shardfence.protocol.wire.NodeInfo;
+import java.util.List;
 import io.shardfence.server.node.ListenerSecurity;
 import io.shardfence.httpapi.HttpApi;
 import io.shardfence.protocol.wire.AdminReply;
@@ -17,12 +21,34 @@ import java.util.concurrent.Executor;
 record MetricsHandler(NodeContext context, QueryGate gate) {
     private static final int QUERY_TIMEOUT_MS = 2_000;
 
-    Route createRoute() {
-        return new Route(
-                "GET",
-                HttpApi.METRICS_PATH,
-                Route.Access.READ_ONLY,
-                request -> gate.submitQuery(QUERY_TIMEOUT_MS, this::collectMetrics));
+    List<Route> createRoutes() {
+        return List.of(
+                new Route(
+                        "GET",
+                        HttpApi.METRICS_PATH,
+                        Route.Access.READ_ONLY,
+                        request -> gate.submitQuery(QUERY_TIMEOUT_MS, this::collectMetrics)),
+                new Route(
+                        "GET",
+                        HttpApi.TARGETS_PATH,
+                        Route.Access.READ_ONLY,
+                        request -> gate.submitQuery(QUERY_TIMEOUT_MS, this::listTargets)));
+    }
+
+    /** Lists the nodes for Prometheus's HTTP service discovery. It needs no quorum. */
+    private CompletableFuture<Response> listTargets(int timeoutMs, Executor encoder) {
+        List<NodeInfo> nodes = context.topology().get().getNodesList();
+        return CompletableFuture.supplyAsync(
+                () -> Response.create(
+                        200,
+                        "application/json",
+                        Json.formatBytes(nodes.stream().map(MetricsHandler::describeTarget).toList())),
+                encoder);
+    }
+
+    private static Map<String, Object> describeTarget(NodeInfo node) {
+        String host = node.getHost().contains(":") ? "[" + node.getHost() + "]" : node.getHost();
+        return Map.of("targets", List.of(host + ":" + node.getHttpPort()), "labels", Map.of("instance", node.getName()));
     }
 
     private CompletableFuture<Response> collectMetrics(int timeoutMs, Executor encoder) {

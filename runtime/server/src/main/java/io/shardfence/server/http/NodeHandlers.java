@@ -1,7 +1,7 @@
 package io.shardfence.server.http;
 
 import java.util.Optional;
-import io.shardfence.shard.ServerNode;
+import io.shardfence.shard.node.ServerNode;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.shardfence.httpapi.HttpApi;

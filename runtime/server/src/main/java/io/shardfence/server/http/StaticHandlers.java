@@ -18,7 +18,7 @@ final class StaticHandlers {
     private static final String CONTENT_SECURITY_POLICY =
             "default-src 'self'; frame-ancestors 'none'; form-action 'none'";
     private static final List<String> SCRIPT_NAMES =
-            List.of("page.js", "charts.js", "dom.js", "format.js", "problems.js", "tables.js", "verdicts.js");
+            List.of("page.js", "backups.js", "charts.js", "dom.js", "format.js", "latency.js", "problems.js", "tables.js", "verdicts.js");
 
     private StaticHandlers() {}
 

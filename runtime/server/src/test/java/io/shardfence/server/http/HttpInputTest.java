@@ -1,5 +1,6 @@
 package io.shardfence.server.http;
 
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -50,7 +51,7 @@ class HttpInputTest {
     private final HttpConnections limits = new HttpConnections(budget, () -> 0);
     private final CompletableFuture<Response> slowResponse = new CompletableFuture<>();
     private final Router router = new Router(
-            new RequestGuard("", "localhost", new ListenerSecurity(null, null, "operator", "reader", "")),
+            new RequestGuard("", "localhost", new ListenerSecurity(null, null, "operator", "reader", "", Map.of())),
             List.of(
                     new Route(
                             "POST",

@@ -1,5 +1,6 @@
 package io.shardfence.server.http;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.handler.codec.http.DefaultHttpHeaders;
@@ -15,7 +16,7 @@ class RequestGuardTest {
 
     private final RequestGuard loopback = new RequestGuard("cluster-a", "127.0.0.1", null);
     private final RequestGuard secured = new RequestGuard(
-            "cluster-a", "node.example", new ListenerSecurity(null, null, "operator", "reader", "resp"));
+            "cluster-a", "node.example", new ListenerSecurity(null, null, "operator", "reader", "resp", Map.of()));
 
     @ParameterizedTest
     @CsvSource({

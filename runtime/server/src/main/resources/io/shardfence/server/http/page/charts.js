@@ -1,4 +1,5 @@
 // Draws the timeline and the load chart. Cluster text is only ever assigned to textContent.
+import { setText } from './dom.js';
 import { formatBytes, formatTime } from './format.js';
 import { getShardCondition } from './problems.js';
 
@@ -17,9 +18,9 @@ function createShape(tag, attributes, content) {
   return shape;
 }
 
-/** @param {string} className @param {number[]} box x, y, width and height @param {string} tooltip @returns {SVGElement} */
-function createBar(className, [x, y, width, height], tooltip) {
-  return createShape('rect', { class: className, x, y, width, height }, createShape('title', {}, tooltip));
+/** @param {string} className @param {number[]} box x, y, width and height @param {string} tooltip @param {string} key identifies the bar across refreshes @returns {SVGElement} */
+function createBar(className, [x, y, width, height], tooltip, key) {
+  return createShape('rect', { class: className, 'data-key': key, x, y, width, height }, createShape('title', {}, tooltip));
 }
 
 /** @param {number} width @param {number} y @param {string} left @param {string} right @returns {SVGElement[]} */
@@ -54,16 +55,16 @@ export function drawTimeline(chart, allEvents, statusTimeUs, windowUs) {
   const getWidth = (/** @type {number} */ startUs, /** @type {number} */ endUs) => Math.max(1, getX(endUs) - getX(startUs));
   const stops = findStopIntervals(allEvents, nowUs).filter((stop) => stop.endUs >= firstUs);
   const bars = stops.map(({ startUs, endUs }) =>
-    createBar('stop', [getX(startUs), 48, getWidth(startUs, endUs), 26], `stopped from ${formatTime(startUs, true)} to ${formatTime(endUs, true)}`));
+    createBar('stop', [getX(startUs), 48, getWidth(startUs, endUs), 26], `stopped from ${formatTime(startUs, true)} to ${formatTime(endUs, true)}`, `stop ${startUs}`));
   let commitCount = 0;
   let lateCommitCount = 0;
   for (const { kind, time_us: timeUs, end_time_us: endUs, count, detail } of events) {
     if (kind === 'commits') {
       commitCount += count;
       lateCommitCount += stops.some((stop) => endUs > stop.startUs && timeUs < stop.endUs) ? count : 0;
-      bars.push(createBar(kind, [getX(timeUs), 20, getWidth(timeUs, endUs), 26], `${count} commits from ${formatTime(timeUs, true)}`));
+      bars.push(createBar(kind, [getX(timeUs), 20, getWidth(timeUs, endUs), 26], `${count} commits from ${formatTime(timeUs, true)}`, `${kind} ${timeUs}`));
     } else if (kind === 'leader' || kind === 'abort') {
-      bars.push(createBar(kind, [getX(timeUs), 0, 2, 18], `${kind} ${detail} at ${formatTime(timeUs, true)}`));
+      bars.push(createBar(kind, [getX(timeUs), 0, 2, 18], `${kind} ${detail} at ${formatTime(timeUs, true)}`, `${kind} ${timeUs}`));
     }
   }
   const formatLabel = (/** @type {number} */ timeUs) => formatTime(timeUs, true).slice(width < MIN_DATE_LABEL_WIDTH ? 11 : 0);
@@ -84,8 +85,8 @@ export function drawLoad(chart, shards) {
     const tooltip = `shard ${shard.shard} (${shard.status}): ${shard.chunk_count} chunks, ${formatBytes(shard.byte_count)}. ${label}${shard.problem ? `: ${shard.problem}` : ''}`;
     const severityClass = severity === 'ok' ? '' : ` ${severity}`;
     return [
-      createBar(`chunks${severityClass}`, [index * step, top + height - chunkHeight, width, chunkHeight + 1], tooltip),
-      createBar(`bytes${severityClass}`, [index * step, top + height - chunkHeight - byteHeight, width, byteHeight], tooltip),
+      createBar(`chunks${severityClass}`, [index * step, top + height - chunkHeight, width, chunkHeight + 1], tooltip, String(shard.shard)),
+      createBar(`bytes${severityClass}`, [index * step, top + height - chunkHeight - byteHeight, width, byteHeight], tooltip, String(shard.shard)),
     ];
   });
   chart.replaceChildren(...bars, ...createAxisLabels(chart.clientWidth, 168, 'shard 0', `shard ${shards.length - 1}`));
@@ -94,26 +95,28 @@ export function drawLoad(chart, shards) {
 }
 
 /**
- * Shows in `output` the tooltip of the bar that a click, a tap or the arrow keys select.
+ * Shows in `output` the tooltip of the bar that a click, a tap or the arrow keys select, also after the chart is drawn again.
  * @param {HTMLElement} chart @param {HTMLElement} output
  */
 export function enableBarSelection(chart, output) {
-  let selectedIndex = -1;
+  /** @type {string | undefined} */
+  let selectedKey;
   const listBars = () => [...chart.querySelectorAll('rect')].sort((left, right) => left.x.baseVal.value - right.x.baseVal.value);
-  const listTooltips = () => [...new Set(listBars().map((bar) => bar.textContent))];
-  const selectTooltip = (/** @type {number} */ index) => {
-    const tooltips = listTooltips();
-    selectedIndex = Math.max(0, Math.min(tooltips.length - 1, index));
-    output.textContent = tooltips[selectedIndex] ?? '';
+  const selectBar = (/** @type {string | undefined} */ key) => {
+    selectedKey = key;
+    if (key !== undefined) setText(output.id, listBars().find((bar) => bar.dataset.key === key)?.textContent ?? 'The selected bar is no longer shown.');
   };
+  new MutationObserver(() => selectBar(selectedKey)).observe(chart, { childList: true });
   chart.addEventListener('click', ({ clientX, clientY }) => {
     // A bar can be narrower than a pixel, so the nearest one is selected.
     const bars = listBars();
     const distances = bars.map((bar) => bar.getBoundingClientRect()).map(({ left, right, top, bottom }) =>
       Math.hypot(Math.max(0, left - clientX, clientX - right), Math.max(0, top - clientY, clientY - bottom)));
-    selectTooltip(listTooltips().indexOf(bars[distances.indexOf(Math.min(...distances))]?.textContent));
+    selectBar(bars[distances.indexOf(Math.min(...distances))]?.dataset.key);
   });
   chart.addEventListener('keydown', ({ key }) => {
-    if (key === 'ArrowLeft' || key === 'ArrowRight') selectTooltip(selectedIndex + (key === 'ArrowLeft' ? -1 : 1));
+    if (key !== 'ArrowLeft' && key !== 'ArrowRight') return;
+    const keys = [...new Set(listBars().map((bar) => bar.dataset.key))];
+    selectBar(keys[Math.max(0, Math.min(keys.length - 1, keys.indexOf(selectedKey) + (key === 'ArrowLeft' ? -1 : 1)))]);
   });
 }

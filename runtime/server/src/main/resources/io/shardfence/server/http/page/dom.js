@@ -1,4 +1,5 @@
 // Builds and updates elements. Cluster text is only ever appended as text, never parsed.
+import { parseQuantity } from './format.js';
 
 /** @typedef {string | number | Node} Cell */
 /** @typedef {'ok' | 'neutral' | 'warning' | 'critical'} Severity */
@@ -7,6 +8,9 @@ const COLLAPSED_ROW_COUNT = 10;
 
 /** @type {Set<string>} */
 const expandedTableIds = new Set();
+/** @type {Map<string, {column: number, isDescending: boolean}>} by table id */
+const sortOrders = new Map();
+const COLLATOR = new Intl.Collator('en', { numeric: true });
 
 /** @param {string} id @returns {HTMLElement} */
 export function getElement(id) {
@@ -45,8 +49,23 @@ export function setText(id, text) {
   updateChildren(getElement(id), document.createTextNode(text));
 }
 
+/** @param {Cell} left @param {Cell} right @returns {number} orders quantities by their value, after all other texts */
+function compareCells(left, right) {
+  const [leftText, rightText] = [left, right].map((cell) => (cell instanceof Node ? cell.textContent ?? '' : String(cell)));
+  const [leftValue, rightValue] = [leftText, rightText].map(parseQuantity).map((value) => (Number.isNaN(value) ? -1 : value));
+  return leftValue - rightValue || COLLATOR.compare(leftText, rightText);
+}
+
+/** Selecting a heading sorts ascending, then descending, and then restores the default order. @param {string} id @param {number} column */
+function cycleSortOrder(id, column) {
+  const order = sortOrders.get(id);
+  if (order?.column !== column) sortOrders.set(id, { column, isDescending: false });
+  else if (order.isDescending) sortOrders.delete(id);
+  else order.isDescending = true;
+}
+
 /**
- * Shows the first rows, and a button that shows all.
+ * Shows the first rows in the selected order, and a button that shows all.
  * @param {string} id @param {string[]} headings @param {Cell[][]} rows
  */
 export function fillTable(id, headings, rows) {
@@ -55,11 +74,25 @@ export function fillTable(id, headings, rows) {
     ? createElement('button', {}, isExpanded ? `Show the first ${COLLAPSED_ROW_COUNT}` : `Show all ${rows.length}`)
     : rows.length ? '' : 'None';
   const table = getElement(id);
+  const order = sortOrders.get(id);
+  const sortedRows = order ? [...rows].sort((left, right) => (order.isDescending ? -1 : 1) * compareCells(left[order.column], right[order.column])) : rows;
+  // A cell's element may be in the document from an earlier call.
+  const copyCell = (/** @type {Cell} */ cell) => (cell instanceof Node ? cell.cloneNode(true) : cell);
+  const createHeading = (/** @type {string} */ heading, /** @type {number} */ column) => createElement('th',
+    { tabindex: '0', ...(order?.column === column && { 'aria-sort': order.isDescending ? 'descending' : 'ascending' }) }, heading);
   updateChildren(table,
     createElement('caption', {}, caption),
-    createElement('thead', rows.length ? {} : { hidden: '' }, createElement('tr', {}, ...headings.map((heading) => createElement('th', {}, heading)))),
-    createElement('tbody', {}, ...(isExpanded ? rows : rows.slice(0, COLLAPSED_ROW_COUNT)).map((cells) =>
-      createElement('tr', {}, ...cells.map((cell, index) => createElement('td', { 'data-label': headings[index] }, cell))))));
+    createElement('thead', rows.length ? {} : { hidden: '' }, createElement('tr', {}, ...headings.map(createHeading))),
+    createElement('tbody', {}, ...(isExpanded ? sortedRows : sortedRows.slice(0, COLLAPSED_ROW_COUNT)).map((cells) =>
+      createElement('tr', {}, ...cells.map((cell, index) => createElement('td', { 'data-label': headings[index] }, copyCell(cell)))))));
+  table.querySelectorAll('th').forEach((heading, column) => {
+    heading.onclick = () => {
+      cycleSortOrder(id, column);
+      fillTable(id, headings, rows);
+      table.querySelectorAll('th')[column].focus();
+    };
+    heading.onkeydown = ({ key }) => key === 'Enter' ? heading.click() : undefined;
+  });
   const button = table.querySelector('button');
   if (!button) return;
   button.onclick = () => {

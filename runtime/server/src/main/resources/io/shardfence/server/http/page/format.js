@@ -1,6 +1,7 @@
 // Formats numbers, times and lists as text.
 
 const MAX_LISTED_NAMES = 10;
+const UNIT_FACTORS = new Map([['KiB', 2 ** 10], ['MiB', 2 ** 20], ['GiB', 2 ** 30], ['TiB', 2 ** 40], ['ms', 1e-3], ['min', 60], ['h', 3600]]);
 
 /** @param {number} byteCount @returns {string} */
 export function formatBytes(byteCount) {
@@ -17,6 +18,17 @@ export function formatTime(timeUs, hasMilliseconds = false) {
 export function formatDuration(durationUs) {
   const seconds = Math.max(0, durationUs / 1e6);
   return seconds < 120 ? `${Math.ceil(seconds)} s` : seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${(seconds / 3600).toFixed(1)} h`;
+}
+
+/** @param {number} durationUs @returns {string} */
+export function formatLatency(durationUs) {
+  return `${(durationUs / 1000).toFixed(durationUs < 100_000 ? 1 : 0)} ms`;
+}
+
+/** @param {string} text @returns {number} the quantity with which `text` begins, in bytes or seconds if it has such a unit, or NaN */
+export function parseQuantity(text) {
+  const [, digits, unit] = /^(?:in )?(\d[\d,]*(?:\.\d+)?)(?![\w-])(?: (\w+))?/.exec(text) ?? [];
+  return Number(digits?.replaceAll(',', '')) * (UNIT_FACTORS.get(unit) ?? 1);
 }
 
 /** @param {number} count @param {string} singularNoun @returns {string} */

@@ -1,13 +1,15 @@
 // Polls the read-only HTTP API and fills the page. The reply types are described at /v1/openapi.json.
+import { showBackups } from './backups.js';
 import { drawLoad, drawTimeline, enableBarSelection } from './charts.js';
 import { createElement, createLabel, getElement, setText, updateChildren } from './dom.js';
 import { formatBytes } from './format.js';
+import { showLatencies } from './latency.js';
 import { findProblems } from './problems.js';
 import { showActiveWork, showEndedJobs, showHolds, showMoves, showNodes, showProblems, showShards } from './tables.js';
 import { assessAvailability, assessCompletion, assessProblems, assessSnapshots, describeState, UNKNOWN_VERDICT } from './verdicts.js';
 
 /** @typedef {Record<string, any>} Reply */
-/** @typedef {{status: Reply, shards: Reply[], nodes: Reply[], moves: Reply[], jobs: Reply[], events: import('./charts.js').TimelineEvent[]}} Cluster */
+/** @typedef {{status: Reply, shards: Reply[], nodes: Reply[], health: Reply | undefined, moves: Reply[], jobs: Reply[], events: import('./charts.js').TimelineEvent[]}} Cluster */
 
 const REFRESH_INTERVAL_MS = 1000;
 // Below FETCH_TIMEOUT_MS, so that a node without a coordinator leader replies before the browser aborts the request.
@@ -75,10 +77,10 @@ async function fetchRecentJobs(historyId) {
 /** @returns {Promise<Cluster>} */
 async function fetchCluster() {
   const pendingStatus = fetchReply('status');
-  const [status, { shards, nodes }, { moves }, { events }, jobs] = await Promise.all([
+  const [status, { shards, nodes, health }, { moves }, { events }, jobs] = await Promise.all([
     pendingStatus, fetchReply('shards'), fetchReply('moves', { limit: PAGE_LIMIT }), fetchReply('timeline'),
     pendingStatus.then((reply) => (reply.rolled_back ? [] : fetchRecentJobs(reply.history_id)))]);
-  return { status, shards, nodes, moves, events, jobs };
+  return { status, shards, nodes, health, moves, events, jobs };
 }
 
 /** @param {string} id @param {import('./verdicts.js').Verdict} verdict */
@@ -134,6 +136,8 @@ function showSummary(status) {
 function showDetails({ status, shards, nodes, moves, events, jobs }) {
   showSummary(status);
   showActiveWork(status);
+  showLatencies(status.user_latencies);
+  showBackups(status, jobs);
   showEndedJobs(jobs);
   showNodes(nodes, shards);
   showShards(shards);

@@ -21,6 +21,7 @@ const GROUP_CONDITIONS = {
 /** @type {Record<string, Condition & {detail: string}>} */
 const NODE_CONDITIONS = {
   down: { severity: 'critical', label: 'Down', detail: 'The coordinator leader receives no heartbeat. Start the node, or replace it if its disk is lost.' },
+  maintenance: { severity: 'warning', label: 'Down for maintenance', detail: 'It is not repaired until its maintenance ends.' },
   diskFull: { severity: 'critical', label: 'Disk full', detail: 'Its replicas refuse writes. Free disk space, delete rows or add servers.' },
   diskFilling: { severity: 'warning', label: 'Disk filling', detail: `At least ${DISK_WARNING_PERCENT}% of the usable space is used. Delete rows or add servers.` },
 };
@@ -39,7 +40,7 @@ export function getShardCondition(shard) {
 
 /** @param {Reply} node @returns {Condition} */
 export function getNodeCondition(node) {
-  if (!node.alive && node.maintenance_end_time_us) return { severity: 'warning', label: 'Down for maintenance' };
+  if (!node.alive && node.maintenance_end_time_us) return NODE_CONDITIONS.maintenance;
   if (!node.alive) return NODE_CONDITIONS.down;
   if (node.disk_used_percent >= 100) return NODE_CONDITIONS.diskFull;
   if (node.disk_used_percent >= DISK_WARNING_PERCENT) return NODE_CONDITIONS.diskFilling;
@@ -74,6 +75,18 @@ function summarizeNodes(nodes, condition) {
   return names.length ? [{ ...condition, subject: formatNames(names) }] : [];
 }
 
+/** @param {Cluster} cluster @param {Problem[]} listed @returns {Problem[]} what `health` reports, unless a listed problem already says so */
+function describeHealthCheck({ status, health }, listed) {
+  if (!health) return [];
+  const failingLabels = [GROUP_CONDITIONS.unavailable.label, GROUP_CONDITIONS.no_spare.label];
+  const isExplained = health.ok || (!status.rolled_back && listed.some(({ label }) => failingLabels.includes(label)));
+  const reasons = health.problems.slice(0, MAX_LISTED_REASONS).map((/** @type {Reply} */ { group, reason }) => `${group}: ${reason}`);
+  const failures = isExplained ? [] : [{ severity: status.rolled_back ? 'critical' : 'warning', label: 'Not healthy', subject: '', detail: [health.summary, ...reasons].join('\n') }];
+  // The nodes that are down have their own rows.
+  const warnings = health.warnings.filter((/** @type {string} */ warning) => !/ (is|are) down$/.test(warning));
+  return [...failures, ...warnings.map((/** @type {string} */ detail) => ({ severity: 'warning', label: 'Warning', subject: '', detail }))];
+}
+
 /** @param {Cluster} cluster @returns {Problem[]} the kinds with a bounded number of rows first */
 export function findProblems(cluster) {
   const { status, nodes } = cluster;
@@ -91,5 +104,6 @@ export function findProblems(cluster) {
   const warnings = (status.placement_warnings ?? []).map((/** @type {string} */ detail) => ({ severity: 'warning', label: 'Placement', subject: '', detail }));
   const oldHolds = status.holds.filter((/** @type {Reply} */ hold) => status.time_us - hold.since_us > HOLD_WARNING_AGE_US).map((/** @type {Reply} */ hold) =>
     ({ severity: 'warning', label: 'Old hold', subject: hold.name, detail: `It has stopped all moves for ${formatDuration(status.time_us - hold.since_us)}. Release it if its caller has ended.` }));
-  return [...summaries, ...recoveries, ...findings, ...oldHolds, ...warnings];
+  const backups = (status.backup_schedule?.problems ?? []).map((/** @type {string} */ detail) => ({ severity: 'warning', label: 'Backup schedule', subject: '', detail }));
+  return [...summaries, ...describeHealthCheck(cluster, summaries), ...recoveries, ...findings, ...backups, ...oldHolds, ...warnings];
 }

@@ -28,11 +28,17 @@ function createReleaseCommand(stopId) {
   return createElement('code', {}, `shardfence start --stop-id${stopId.startsWith('-') ? '=' : ' '}${quoteForShell(stopId)}`);
 }
 
+/** @param {Reply} hold @param {number} nowUs @returns {string} */
+function describeExpiry({ release_time_us: releaseTimeUs, job }, nowUs) {
+  if (releaseTimeUs) return `in ${formatDuration(releaseTimeUs - nowUs)}\n${formatTime(releaseTimeUs)}`;
+  return job ? `when job ${job} no longer needs it` : 'never';
+}
+
 /** @param {Reply} status @param {boolean} isCurrent */
 export function showHolds(status, isCurrent) {
-  fillTable('holds', ['Name', 'Snapshots', 'Reason', 'Caller', 'Age', 'Release'], status.holds.map((/** @type {Reply} */ hold) => [
+  fillTable('holds', ['Name', 'Snapshots', 'Reason', 'Caller', 'Age', 'Expires', 'Release'], status.holds.map((/** @type {Reply} */ hold) => [
     hold.name, (isCurrent ? assessSnapshots(status, [hold]) : UNKNOWN_VERDICT).label.toLowerCase(), hold.reason, hold.caller,
-    formatDuration(status.time_us - hold.since_us), createReleaseCommand(hold.stop_id)]));
+    formatDuration(status.time_us - hold.since_us), describeExpiry(hold, status.time_us), createReleaseCommand(hold.stop_id)]));
 }
 
 /** @param {Reply} job @returns {string} its kind, and whichever arguments it has */
@@ -41,7 +47,7 @@ function describeWork({ kind, node, shard, range, to: targets, repository, stage
 }
 
 /** @param {Reply} progress @returns {HTMLElement} */
-function createProgress(progress) {
+export function createProgress(progress) {
   const unit = ['replicas', 'items'].find((name) => progress[`${name}_total`]) ?? 'chunks';
   const { [`${unit}_done`]: doneCount, [`${unit}_total`]: totalCount, bytes_done: doneBytes, bytes_total: totalBytes } = progress;
   const bar = createElement('progress', { value: String(totalBytes ? doneBytes / totalBytes : doneCount / Math.max(1, totalCount)) });
