@@ -8,6 +8,7 @@ scrape_configs:
     # For a cluster without credentials, use http here and below, and delete `authorization` and `tls_config`.
     scheme: https
     authorization: &token
+      type: Bearer
       credentials_file: credentials/read-only.token
     tls_config: &tls
       ca_file: credentials/ca.crt

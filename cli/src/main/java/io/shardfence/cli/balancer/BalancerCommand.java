@@ -92,7 +92,8 @@ public final class BalancerCommand extends CommandGroup {
         @Option(
                 names = "--repair-max-lost",
                 paramLabel = "PERCENT",
-                description = "If more of the servers fall silent together, like 10%%, and more than two, their repair waits for `repair approve` or an hour.")
+                description =
+                        "If more of the servers fall silent together, like 10%%, and more than two, their repair waits for `repair approve` or an hour.")
         private @Nullable String repairMaxLost;
 
         @Option(
@@ -138,7 +139,8 @@ public final class BalancerCommand extends CommandGroup {
             if (repairMaxLost != null) {
                 if (!repairMaxLost.matches("(100|[0-9]{1,2})%")) {
                     throw new IllegalArgumentException(
-                            "--repair-max-lost must be a whole percentage from 0% to 100%, but is '" + repairMaxLost + "'");
+                            "--repair-max-lost must be a whole percentage from 0% to 100%, but is '" + repairMaxLost
+                                    + "'");
                 }
                 settings.setRepairMaxLostPercent(Integer.parseInt(repairMaxLost.replace("%", "")));
             }

@@ -43,7 +43,9 @@ abstract class CheckCommand extends ClusterCommand {
     protected static String describeCheck(CheckReply reply, String verdict) {
         return verdict + ": " + Text.escapeUnprintable(reply.getSummary()) + "."
                 + ProblemText.describeProblems(reply.getProblemsList(), reply.getProblemCount())
-                + ProblemText.describeWarnings(reply.getWarningsList(), reply.getNotesList()).map(line -> "\n" + line).collect(Collectors.joining())
+                + ProblemText.describeWarnings(reply.getWarningsList(), reply.getNotesList())
+                        .map(line -> "\n" + line)
+                        .collect(Collectors.joining())
                 + describeRowArchives(reply.getRowArchivesList());
     }
 

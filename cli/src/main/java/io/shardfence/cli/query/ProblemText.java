@@ -1,10 +1,10 @@
 package io.shardfence.cli.query;
 
-import java.util.stream.Stream;
 import io.shardfence.cli.support.Text;
 import io.shardfence.protocol.wire.GroupProblem;
 import io.shardfence.protocol.wire.Severity;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Describes the problems of groups for a terminal. */
 final class ProblemText {

@@ -123,7 +123,8 @@ public final class StatusCommand extends ClusterCommand {
         Stream.concat(status.getPendingReplicaWorkList().stream(), status.getPendingChunkWorkList().stream())
                 .forEach(work -> text.add("Pending:  " + Text.escapeUnprintable(work)));
         status.getPlacementWarningsList().forEach(warning -> text.add("Warning:  " + Text.escapeUnprintable(warning)));
-        ProblemText.describeWarnings(status.getWarningsList(), status.getNotesList()).forEach(text::add);
+        ProblemText.describeWarnings(status.getWarningsList(), status.getNotesList())
+                .forEach(text::add);
         if (status.hasReplicaForecast()) {
             text.add("Replicas: " + JobText.describeForecast(status.getReplicaForecast())
                     + (status.hasReplicaWaitingFor()

@@ -1,14 +1,14 @@
 package io.shardfence.cli.monitoring;
 
-import java.io.IOException;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.shardfence.cli.fixture.Tools;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
+import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.util.regex.MatchResult;
+import org.junit.jupiter.api.Test;
 
 class AlertRulesTest {
     private static final Path RULE_TESTS =

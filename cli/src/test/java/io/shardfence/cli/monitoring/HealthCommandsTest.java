@@ -1,12 +1,12 @@
 package io.shardfence.cli.monitoring;
 
-import org.awaitility.Awaitility;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.cli.fixture.TestCluster;
 import io.shardfence.config.NodeEntry;
+import java.time.Duration;
 import java.util.List;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -54,7 +54,8 @@ class HealthCommandsTest {
 
     @Test
     void routerStaysReadyWithoutCoordinatorsButNotWhenItIsCutOff() throws Exception {
-        TestCluster.waitUntil("health", () -> cluster.runCli("health", "--strict").exitCode() == 0);
+        TestCluster.waitUntil(
+                "health", () -> cluster.runCli("health", "--strict").exitCode() == 0);
         assertThat(cluster.sendGet("server-1", "/ready").status()).isEqualTo(200);
 
         for (String coordinator : listNames(NodeEntry.Role.COORDINATOR)) {
@@ -67,11 +68,15 @@ class HealthCommandsTest {
 
         cluster.pauseNode("server-2");
         cluster.pauseNode("server-3");
-        TestCluster.waitUntil("the router is not ready", () -> cluster.sendGet("server-1", "/ready").status() == 503);
+        TestCluster.waitUntil(
+                "the router is not ready",
+                () -> cluster.sendGet("server-1", "/ready").status() == 503);
         assertThat(cluster.sendGet("server-1", "/health").status()).isEqualTo(200);
 
         cluster.signalNode("server-2", "CONT");
-        TestCluster.waitUntil("the router is ready again", () -> cluster.sendGet("server-1", "/ready").status() == 200);
+        TestCluster.waitUntil(
+                "the router is ready again",
+                () -> cluster.sendGet("server-1", "/ready").status() == 200);
     }
 
     private List<String> listNames(NodeEntry.Role role) {

@@ -46,6 +46,7 @@ class OpenApiTest {
         sendPost(200, "/v1/recover/resume-history", "{'id':'resume'}");
         sendPost(409, "/v1/restore/volumes", "{'id':'volumes'}");
         sendPost(200, "/v1/scrub", "{'id':'scrub'}");
+        sendPost(409, "/v1/repair/approve", "{'id':'approve'}");
         sendPost(200, "/v1/upgrade/finalize", "{'id':'finalize'}");
         sendPost(200, "/v1/backups/{backup}/record", "{'id':'backup','event':'finish'}");
         for (String path : List.of("/v1/backups", "/v1/backups/list", "/v1/backups/verify", "/v1/restore")) {

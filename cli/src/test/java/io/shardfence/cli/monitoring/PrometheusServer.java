@@ -1,26 +1,27 @@
 package io.shardfence.cli.monitoring;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.shardfence.api.local.Ports;
+import io.shardfence.cli.fixture.JsonValues;
+import io.shardfence.cli.fixture.Tools;
+import io.shardfence.config.ClusterFile;
+import io.shardfence.config.NodeEntry;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
-import io.shardfence.cli.fixture.Tools;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.nio.file.Files;
-import io.shardfence.api.local.Ports;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
-import java.util.List;
-import java.util.TreeSet;
-import io.shardfence.config.NodeEntry;
-import java.util.ArrayList;
-import io.shardfence.config.ClusterFile;
-import java.util.Set;
-import io.shardfence.cli.fixture.JsonValues;
-import java.util.stream.Collectors;
-import static org.assertj.core.api.Assertions.assertThat;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /** A real Prometheus with the manual's scrape configuration and rules. Only their addresses and durations differ. */
 final class PrometheusServer implements AutoCloseable {
@@ -35,14 +36,18 @@ final class PrometheusServer implements AutoCloseable {
     /** The credentials of {@code file} must be in {@code credentials/} beside it. */
     PrometheusServer(ClusterFile file) throws IOException {
         Path directory = file.path().getParent();
-        String configuration = Files.readString(MANUAL_DIRECTORY.resolve("prometheus.yaml")).replace("15s", "1s");
+        String configuration =
+                Files.readString(MANUAL_DIRECTORY.resolve("prometheus.yaml")).replace("15s", "1s");
         List<NodeEntry> coordinators = file.getNodes(NodeEntry.Role.COORDINATOR);
         for (int index = 0; index < coordinators.size(); index++) {
             configuration = configuration.replace(
-                    "db" + (index + 1) + ":7401", Ports.LOOPBACK_HOST + ":" + coordinators.get(index).httpPort());
+                    "db" + (index + 1) + ":7401",
+                    Ports.LOOPBACK_HOST + ":" + coordinators.get(index).httpPort());
         }
         // A coordinator without a leader answers after 2 s, and a scrape's timeout cannot exceed its interval.
-        Files.writeString(directory.resolve("prometheus.yaml"), configuration.replace("scrape_interval: 1s", "scrape_interval: 4s"));
+        Files.writeString(
+                directory.resolve("prometheus.yaml"),
+                configuration.replace("scrape_interval: 1s", "scrape_interval: 4s"));
         Files.writeString(
                 directory.resolve("alerts.yaml"),
                 Files.readString(MANUAL_DIRECTORY.resolve("alerts.yaml")).replaceAll("for: \\w+", "for: 1s"));
@@ -58,7 +63,8 @@ final class PrometheusServer implements AutoCloseable {
 
     /** Returns the series of an instant query, or none while Prometheus starts. */
     List<JsonNode> runQuery(String expression) throws InterruptedException {
-        URI uri = URI.create("http://" + address + "/api/v1/query?query=" + URLEncoder.encode(expression, StandardCharsets.UTF_8));
+        URI uri = URI.create(
+                "http://" + address + "/api/v1/query?query=" + URLEncoder.encode(expression, StandardCharsets.UTF_8));
         HttpResponse<String> response;
         try {
             response = HTTP.send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString());
@@ -69,7 +75,9 @@ final class PrometheusServer implements AutoCloseable {
         if (response.statusCode() == 503) {
             return List.of();
         }
-        assertThat(response.statusCode()).as(expression + ": " + response.body()).isEqualTo(200);
+        assertThat(response.statusCode())
+                .as(expression + ": " + response.body())
+                .isEqualTo(200);
         List<JsonNode> series = new ArrayList<>();
         JsonValues.parseValue(response.body()).at("/data/result").forEach(series::add);
         return series;

@@ -1,29 +1,35 @@
 package io.shardfence.cli.monitoring;
 
-import org.awaitility.Awaitility;
-import java.util.regex.Pattern;
-import org.junit.jupiter.api.Test;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.nio.file.Files;
-import java.util.List;
-import io.shardfence.cli.fixture.JsonValues;
-import java.time.Duration;
-import io.shardfence.cli.fixture.TestCluster;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import io.shardfence.api.local.LocalClusterOptions;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.shardfence.api.local.LocalClusterOptions;
+import io.shardfence.cli.fixture.JsonValues;
+import io.shardfence.cli.fixture.TestCluster;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
 import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
 /** The alerts of a real Prometheus, while a cluster with credentials fails step by step. */
 class PrometheusTest {
     @RegisterExtension
-    final TestCluster cluster =
-            new TestCluster(new LocalClusterOptions(3, 5, null, layout -> layout.setShardCount(3).setChunkCount(12)));
+    final TestCluster cluster = new TestCluster(new LocalClusterOptions(
+            3, 5, null, layout -> layout.setShardCount(3).setChunkCount(12)));
 
     @Test
     void alertsFollowTheOutages() throws Exception {
         try (PrometheusServer prometheus = new PrometheusServer(cluster.restartWithCredentials())) {
             waitForAlerts(prometheus, "BackupOverdue");
-            cluster.runCli("backup", "--unencrypted", "--repository", cluster.getDirectory().resolve("repository").toString())
+            cluster.runCli(
+                            "backup",
+                            "--unencrypted",
+                            "--repository",
+                            cluster.getDirectory().resolve("repository").toString())
                     .expectExitCode(0);
             waitForAlerts(prometheus);
             checkMetricsAndDashboard(prometheus);
@@ -31,7 +37,8 @@ class PrometheusTest {
             cluster.runCli("balancer", "set", "--repair-timeout", "2s").expectExitCode(0);
             cluster.killNode("server-5");
             waitForAlerts(prometheus, "CommitWitnessesMissing", "NodeDown");
-            TestCluster.waitUntil("the repair ends", () -> cluster.runCli("health").exitCode() == 0);
+            TestCluster.waitUntil(
+                    "the repair ends", () -> cluster.runCli("health").exitCode() == 0);
             assertThat(cluster.runCli("health", "--strict").expectExitCode(3).out())
                     .contains("server-5 is down", "no commit witnesses in shard 0");
             assertThat(cluster.runCli("status").out()).contains("Warning:  no commit witnesses in shard 0");
@@ -42,7 +49,8 @@ class PrometheusTest {
 
             List.of("server-2", "server-3", "server-4").forEach(cluster::killNode);
             waitForAlerts(prometheus, "NoCoordinatorLeader", "RouterNotReady", "ScrapeFailing", "ShardUnavailable");
-            assertThat(prometheus.runQuery("count(up)").get(0).at("/value/1").asInt()).isEqualTo(8);
+            assertThat(prometheus.runQuery("count(up)").get(0).at("/value/1").asInt())
+                    .isEqualTo(8);
 
             cluster.getLocalCluster().killNodes();
             waitForAlerts(prometheus, "ClusterUnreachable");
@@ -54,12 +62,18 @@ class PrometheusTest {
         cluster.runCli("drain", "1", "--id", "drain").expectExitCode(0);
         String dashboard = Files.readString(PrometheusServer.MANUAL_DIRECTORY.resolve("grafana-dashboard.json"));
         String rules = Files.readString(PrometheusServer.MANUAL_DIRECTORY.resolve("alerts.yaml"));
-        for (String metric : Pattern.compile("shardfence_\\w+").matcher(rules + dashboard).results().map(MatchResult::group).toList()) {
-            TestCluster.waitUntil("a sample of " + metric, () -> !prometheus.runQuery(metric).isEmpty());
+        for (String metric : Pattern.compile("shardfence_\\w+")
+                .matcher(rules + dashboard)
+                .results()
+                .map(MatchResult::group)
+                .toList()) {
+            TestCluster.waitUntil(
+                    "a sample of " + metric, () -> !prometheus.runQuery(metric).isEmpty());
         }
         for (JsonNode expression : JsonValues.parseValue(dashboard).findValues("expr")) {
             String query = expression.asText().replace("$job", "shardfence").replace("$__rate_interval", "1m");
-            TestCluster.waitUntil("a result of " + query, () -> !prometheus.runQuery(query).isEmpty());
+            TestCluster.waitUntil(
+                    "a result of " + query, () -> !prometheus.runQuery(query).isEmpty());
         }
         cluster.runCli("abort", "drain").expectExitCode(0);
         cluster.runCli("start", "--stop-id", "hold").expectExitCode(0);

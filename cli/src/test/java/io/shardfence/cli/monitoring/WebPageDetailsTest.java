@@ -1,22 +1,23 @@
 package io.shardfence.cli.monitoring;
 
-import java.io.IOException;
-import org.junit.jupiter.api.io.TempDir;
-import io.shardfence.protocol.wire.JobState;
-import org.junit.jupiter.api.AutoClose;
-import io.shardfence.protocol.wire.ShardsReply;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import io.shardfence.protocol.wire.ScrubStatus;
-import io.shardfence.protocol.wire.LatencySummary;
-import io.shardfence.protocol.wire.LatencySource;
-import java.util.concurrent.TimeUnit;
-import java.nio.file.Path;
-import io.shardfence.protocol.wire.StatusReply;
-import io.shardfence.cli.fixture.Browser;
-import io.shardfence.protocol.wire.ShardStatus;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardfence.cli.fixture.Browser;
+import io.shardfence.protocol.wire.JobState;
+import io.shardfence.protocol.wire.LatencySource;
+import io.shardfence.protocol.wire.LatencySummary;
+import io.shardfence.protocol.wire.ScrubStatus;
+import io.shardfence.protocol.wire.ShardStatus;
+import io.shardfence.protocol.wire.ShardsReply;
+import io.shardfence.protocol.wire.StatusReply;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jsoup.nodes.Document;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The parts of the page that need exact replies. */
 class WebPageDetailsTest {
@@ -119,7 +120,8 @@ class WebPageDetailsTest {
         Document page = openPage();
 
         assertThat(page.select("#attention").text()).isEqualTo("2 problems Not healthy. Warning.");
-        assertThat(page.select("#problems").text()).contains("shard 0: it has only 1 replica", "no commit witnesses in shard 2");
+        assertThat(page.select("#problems").text())
+                .contains("shard 0: it has only 1 replica", "no commit witnesses in shard 2");
     }
 
     private void replaceShardSize(int shard, long byteCount) {

@@ -1,7 +1,5 @@
 package io.shardfence.cli.monitoring;
 
-import java.util.Random;
-import redis.clients.jedis.Jedis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.cli.fixture.Browser;
@@ -9,11 +7,13 @@ import io.shardfence.cli.fixture.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
 import org.jsoup.nodes.Document;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import redis.clients.jedis.Jedis;
 
 /** The page of a replicated cluster, during jobs, holds and failures. */
 class WebPageOperationsTest {
@@ -75,10 +75,14 @@ class WebPageOperationsTest {
     @Test
     void showsLatencyBeforeAndDuringASlowJobThenTheBackupAndAHoldsExpiry() throws Exception {
         openPage();
-        assertThat(browser.waitForElement("#backups td").select("#backups td").text()).isEqualTo("None has finished");
+        assertThat(browser.waitForElement("#backups td")
+                        .select("#backups strong")
+                        .text())
+                .isEqualTo("None has finished");
         TestCluster.waitUntil("the page shows the writes", () -> {
             writeRows();
-            return browser.evaluateScript("document.getElementById('latency').innerText").contains("Writes of Redis clients");
+            return browser.evaluateScript("document.getElementById('latency').innerText")
+                    .contains("Writes of Redis clients");
         });
         cluster.runCli("balancer", "set", "--server-rate", "16KiB/s").expectExitCode(0);
         cluster.getAdmin().drain("slow", 1);
@@ -88,7 +92,10 @@ class WebPageOperationsTest {
 
         cluster.getAdmin().abort("abort", "slow");
         cluster.runCli("balancer", "set", "--server-rate", "unlimited").expectExitCode(0);
-        cluster.runCli("backup", "--repository", cluster.getDirectory().resolve("repository").toString())
+        cluster.runCli(
+                        "backup",
+                        "--repository",
+                        cluster.getDirectory().resolve("repository").toString())
                 .expectExitCode(0);
         browser.waitForElement("#backups tr:contains(Last finished):contains("
                 + cluster.getAdmin().getStatus().getLastBackup().getBackup() + ")");
@@ -98,7 +105,8 @@ class WebPageOperationsTest {
         Document page = browser.waitForElement("#holds code:contains(lasting)");
         assertThat(page.select("#holds td[data-label=Expires]").eachText())
                 .satisfiesExactlyInAnyOrder(
-                        text -> assertThat(text).startsWith("in 10.0 h"), text -> assertThat(text).isEqualTo("never"));
+                        text -> assertThat(text).startsWith("in 10.0 h"),
+                        text -> assertThat(text).isEqualTo("never"));
     }
 
     /** The values do not compress. */

@@ -3,6 +3,7 @@ package io.shardfence.protocol;
 import io.shardfence.protocol.wire.LatencyCounts;
 import java.util.Arrays;
 import java.util.stream.IntStream;
+
 /** The buckets of {@link LatencyCounts}, two for each doubling, and the arithmetic on such histograms. */
 public final class LatencyBuckets {
     /** The last bucket has no upper bound. */
@@ -36,7 +37,9 @@ public final class LatencyBuckets {
             if (remainingCount <= (double) bucketCounts[bucket]) {
                 long lowerBoundUs = bucket == 0 ? 0 : BOUNDS_US[bucket - 1];
                 return lowerBoundUs
-                        + Math.round((double) (BOUNDS_US[bucket] - lowerBoundUs) * remainingCount / (double) bucketCounts[bucket]);
+                        + Math.round((double) (BOUNDS_US[bucket] - lowerBoundUs)
+                                * remainingCount
+                                / (double) bucketCounts[bucket]);
             }
             remainingCount -= (double) bucketCounts[bucket];
         }

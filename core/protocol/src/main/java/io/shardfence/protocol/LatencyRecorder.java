@@ -1,11 +1,12 @@
 package io.shardfence.protocol;
 
 import io.shardfence.protocol.wire.LatencyCounts;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.List;
-import java.util.stream.Stream;
 import io.shardfence.protocol.wire.LatencySource;
 import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
+
 /** Counts users' reads and writes by their duration. Any thread may record, without a lock or an allocation. */
 public final class LatencyRecorder {
     private static final int FAILURE_INDEX = LatencyBuckets.COUNT;
@@ -44,7 +45,8 @@ public final class LatencyRecorder {
     }
 
     private final class Histogram {
-        final LongAdder[] counters = Stream.generate(LongAdder::new).limit(TOTAL_INDEX + 1).toArray(LongAdder[]::new);
+        final LongAdder[] counters =
+                Stream.generate(LongAdder::new).limit(TOTAL_INDEX + 1).toArray(LongAdder[]::new);
         private final boolean isWrite;
         private long[] takenValues = new long[counters.length];
 

@@ -244,7 +244,16 @@ public final class NodeProcess {
             server.start();
             watchClusterFile(runtime, server::setClusterFileNodes);
             return new NodeContext(
-                    file, node, runtime, client, server.getRaftHost(), server, null, server::getTopology, env.version(), security);
+                    file,
+                    node,
+                    runtime,
+                    client,
+                    server.getRaftHost(),
+                    server,
+                    null,
+                    server::getTopology,
+                    env.version(),
+                    security);
         }
         CoordinatorNode coordinator = new CoordinatorNode(
                 env,

@@ -129,6 +129,8 @@ enum Bounds {
     ALL_VOLUMES(Specification.VOLUMES, "restoresAll = true"),
     SERVER_VOLUMES(Specification.VOLUMES, "restoresAll = false"),
     CRASH_IN_WINDOW(Specification.VOLUMES, "maxCrashes = 1; volumeCount = 1"),
+    LOST_NODES(Specification.LOST_NODES, "hasWitnesses = false"),
+    LOST_NODES_WITH_WITNESSES(Specification.LOST_NODES, "hasWitnesses = true"),
     BACKUP_CUT(Specification.CUT, "maxFaults = 2"),
     REPOSITORY_JOBS(Specification.JOB, "maxFaults = 2"),
     DONOR_ROLLBACK(Specification.HISTORY, "rollbackCount = 1"),

@@ -42,6 +42,8 @@ enum Goal {
     CHECKSUMS_OUTVOTE_MAJORITY(Bounds.FLIPPED_ROWS, "ChecksumsOutvoteMajority"),
     REPAIR_RESTORES_SPARE(Bounds.REPLACED_REPLICAS, "RepairRestoresSpare"),
     INTERRUPTED_LEARNER_IS_PROMOTED(Bounds.INTERRUPTED_TRANSFERS, "InterruptedLearnerIsPromoted"),
+    LOSS_IS_RULED_OUT(Bounds.LOST_NODES_WITH_WITNESSES, "LossIsRuledOut"),
+    LOSS_IS_REPORTED(Bounds.LOST_NODES_WITH_WITNESSES, "LossIsReported"),
     NEW_SHARD_FORMS(Bounds.SECOND_BOOTSTRAP, "NewShardForms"),
     RESTORED_MAJORITY_SERVES(Bounds.ALL_VOLUMES, "RestoredMajorityServes"),
     OLD_DISK_CATCHES_UP(Bounds.SERVER_VOLUMES, "OldDiskCatchesUp"),

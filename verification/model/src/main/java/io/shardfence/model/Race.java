@@ -171,6 +171,20 @@ public enum Race implements KnownRace {
             Bounds.LOST_TOPOLOGIES, "LostPlacementIsNotAdopted", "A follower relays a topology that no leader has."),
     VERSION_NAMES_TOPOLOGY(
             Bounds.LOST_TOPOLOGIES, "ServerConverges", "Topologies match if their versions and placements do."),
+    SURVEY_SKIPS_SILENT_REPLICA(
+            Bounds.LOST_NODES,
+            "OneHistoryContinues",
+            "A group is forced beside a replica that is neither lost nor heard."),
+    ANY_SURVIVOR_CONTINUES(
+            Bounds.LOST_NODES, "SurvivingEntriesStay", "A group goes on from a survivor without the best log."),
+    REMOVED_VOTER_RULES_OUT_LOSS(
+            Bounds.LOST_NODES_WITH_WITNESSES, "VerdictIsTrue", "A survivor's own log proves that it was a voter."),
+    ONE_WITNESS_RULES_OUT_LOSS(
+            Bounds.LOST_NODES_WITH_WITNESSES, "VerdictIsTrue", "One commit witness proves that no write is lost."),
+    LOST_NODES_ARE_NOT_FENCED(
+            Bounds.LOST_NODES, "OneHistoryContinues", "A group is forced before the survivors refuse the lost nodes."),
+    REDUCED_GROUP_RECOVERS_ALONE(
+            Bounds.LOST_NODES, "OldDiskCatchesUp", "The only survivor recovers without the current topology."),
     NO_HISTORY_ID(Bounds.SECOND_BOOTSTRAP, "HistoriesStayApart", "Only the file's cluster id identifies a cluster."),
     CONNECTION_OUTLIVES_ID(
             Bounds.SECOND_BOOTSTRAP, "HistoriesStayApart", "A node that learns its history id keeps its connections."),

@@ -1,25 +1,25 @@
 package io.shardfence.simulator;
 
-import io.shardfence.protocol.wire.CommandReply;
-import io.shardfence.simulator.cluster.RuleSet;
-import io.shardfence.simulator.cluster.SimulatedNode;
-import io.shardfence.protocol.wire.Settings;
-import io.shardfence.simulator.cluster.ClusterShape;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import io.shardfence.protocol.wire.ShardInfo;
-import io.shardfence.protocol.wire.RaftMessage;
-import io.shardfence.protocol.wire.ApproveRepairCommand;
-import io.shardfence.simulator.cluster.SimulatedCluster;
-import io.shardfence.protocol.Defaults;
-import io.shardfence.client.DataResult;
-import io.shardfence.checker.OperationType;
-import org.junit.jupiter.api.BeforeEach;
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_REJECTED;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardfence.checker.OperationType;
+import io.shardfence.client.DataResult;
+import io.shardfence.protocol.Defaults;
+import io.shardfence.protocol.wire.ApproveRepairCommand;
 import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.CommandReply;
+import io.shardfence.protocol.wire.RaftMessage;
+import io.shardfence.protocol.wire.Settings;
+import io.shardfence.protocol.wire.ShardInfo;
+import io.shardfence.simulator.cluster.ClusterShape;
+import io.shardfence.simulator.cluster.RuleSet;
+import io.shardfence.simulator.cluster.SimulatedCluster;
+import io.shardfence.simulator.cluster.SimulatedNode;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** Three of nine servers fail together. Like those of a zone, they share no shard. */
 class MassOutageTest {
@@ -40,7 +40,8 @@ class MassOutageTest {
         zone = shardsBefore.stream()
                 .map(shard -> cluster.getNode(shard.getReplicas(0)))
                 .toList();
-        assertThat(shardsBefore.stream().flatMap(shard -> shard.getReplicasList().stream())).doesNotHaveDuplicates();
+        assertThat(shardsBefore.stream().flatMap(shard -> shard.getReplicasList().stream()))
+                .doesNotHaveDuplicates();
         cluster.getNetwork().addFilter((sender, receiver, lane, message) -> {
             snapshotRequestCount += (int) message.getRaft().getMessagesList().stream()
                     .filter(RaftMessage::hasSnapshotRequest)
@@ -95,7 +96,7 @@ class MassOutageTest {
     @Test
     void repairBeginsByItselfAfterAnHour() {
         failZone();
-        simulation.getScheduler().runFor(Defaults.MAX_REPAIR_DEFERRAL_MS - 10_000);
+        simulation.getScheduler().runFor(Defaults.MAX_REPAIR_DEFERRAL_MS - REPAIR_TIMEOUT_MS);
         assertThat(snapshotRequestCount).isZero();
 
         simulation.waitUntil("the repair has ended", () -> countServersWithReplicas() == 0);

@@ -61,7 +61,9 @@ public record ServerStates(
         long silentMs = context.liveness().getSilentMs(server.getId());
         return server.getLeaving()
                 ? silentMs >= LEAVING_SILENCE_TIMEOUT_MS
-                : silentMs >= context.state().getSettings().getRepairTimeoutMs() && !isInMaintenance(context, server) && !isRepairDeferred(context, server);
+                : silentMs >= context.state().getSettings().getRepairTimeoutMs()
+                        && !isInMaintenance(context, server)
+                        && !isRepairDeferred(context, server);
     }
 
     public boolean needsReplacement(int server) {

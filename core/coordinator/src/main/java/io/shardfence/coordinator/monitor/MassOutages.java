@@ -1,14 +1,15 @@
 package io.shardfence.coordinator.monitor;
 
-import io.shardfence.protocol.wire.Settings;
-import java.util.Comparator;
+import io.shardfence.coordinator.state.Membership;
 import io.shardfence.protocol.Defaults;
-import io.shardfence.protocol.wire.Topology;
 import io.shardfence.protocol.wire.NodeRole;
+import io.shardfence.protocol.wire.Settings;
+import io.shardfence.protocol.wire.Topology;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import io.shardfence.coordinator.state.Membership;
+
 /**
  * Finds the servers that have fallen silent together, as in the outage of a zone. They are likely to return with their disks, so
  * their repair is deferred. Followers do so too. See journal/decisions/deferred-repair.md.
@@ -41,7 +42,8 @@ public final class MassOutages {
         int markedCount = 0;
         for (int first = 0; first + maxLostCount < silentServers.size(); first++) {
             int last = first + maxLostCount;
-            if (liveness.getSilentMs(silentServers.get(last)) - liveness.getSilentMs(silentServers.get(first)) < timeoutMs) {
+            if (liveness.getSilentMs(silentServers.get(last)) - liveness.getSilentMs(silentServers.get(first))
+                    < timeoutMs) {
                 silentServers
                         .subList(Math.max(first, markedCount), last + 1)
                         .forEach(server -> outageSilencesMs.put(server, liveness.getSilentMs(server)));

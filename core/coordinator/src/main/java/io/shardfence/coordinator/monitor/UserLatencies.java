@@ -1,20 +1,21 @@
 package io.shardfence.coordinator.monitor;
 
-import io.shardfence.protocol.wire.LatencyCounts;
-import java.util.Collection;
-import io.shardfence.protocol.LatencyBuckets;
-import java.util.LinkedHashMap;
-import java.util.Optional;
-import java.util.ArrayDeque;
 import io.shardfence.coordinator.state.ClusterState;
+import io.shardfence.protocol.LatencyBuckets;
+import io.shardfence.protocol.Topologies;
+import io.shardfence.protocol.wire.LatencyCounts;
+import io.shardfence.protocol.wire.LatencySource;
+import io.shardfence.protocol.wire.LatencySummary;
+import io.shardfence.protocol.wire.UserLatency;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import io.shardfence.protocol.wire.LatencySource;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.shardfence.protocol.wire.UserLatency;
-import io.shardfence.protocol.wire.LatencySummary;
-import io.shardfence.protocol.Topologies;
+import java.util.Optional;
+
 /**
  * Sums the latency histograms of the servers' heartbeats over the last 10 s, and over the last minute without background work.
  * Followers do so too, so that a failover keeps the baseline.
@@ -86,7 +87,8 @@ public final class UserLatencies {
         for (LatencySource source : List.of(LatencySource.LATENCY_SOURCE_ROUTER, LatencySource.LATENCY_SOURCE_SERVER)) {
             for (boolean isWrite : List.of(true, false)) {
                 Series series = new Series(source, isWrite);
-                UserLatency.Builder latency = UserLatency.newBuilder().setSource(source).setWrite(isWrite);
+                UserLatency.Builder latency =
+                        UserLatency.newBuilder().setSource(source).setWrite(isWrite);
                 summarizePeriods(currentPeriods, series).ifPresent(latency::setCurrent);
                 if (hasBackgroundWork) {
                     summarizePeriods(baselinePeriods, series).ifPresent(latency::setBaseline);

@@ -86,9 +86,10 @@ public final class ReplicaProgress {
         if (isHeld && shard.getChangePaused()) {
             return 0;
         }
-        long unstartedCount = (isHeld ? targets : repair.getDeferredTargets().getOrDefault(shard.getId(), targets)).stream()
-                .filter(server -> servers.needsReplacement(server) || !targets.contains(server))
-                .count();
+        long unstartedCount = (isHeld ? targets : repair.getDeferredTargets().getOrDefault(shard.getId(), targets))
+                .stream()
+                        .filter(server -> servers.needsReplacement(server) || !targets.contains(server))
+                        .count();
         long rowBytes = getRowBytes(shard);
         return unstartedCount * rowBytes
                 + context.listNewMembers(shard)

@@ -77,7 +77,10 @@ public record HealthQueries(LeaderContext context, HealthProber prober) {
         }
         return request.hasCanRestart()
                 ? checkRestart(request.getCanRestart().getNode(), groups)
-                : AdminReply.newBuilder().setClusterHealth(checkHealth(groups, request.getClusterHealth().getStrict()).addAllRowArchives(listRowArchives()));
+                : AdminReply.newBuilder()
+                        .setClusterHealth(
+                                checkHealth(groups, request.getClusterHealth().getStrict())
+                                        .addAllRowArchives(listRowArchives()));
     }
 
     CheckReply.Builder checkHealth(List<GroupCondition> groups, boolean isStrict) {
@@ -93,7 +96,8 @@ public record HealthQueries(LeaderContext context, HealthProber prober) {
     }
 
     HealthWarnings createWarnings(List<GroupCondition> groups) {
-        return new HealthWarnings(context, groups.stream().filter(group -> !isRetired(group)).toList());
+        return new HealthWarnings(
+                context, groups.stream().filter(group -> !isRetired(group)).toList());
     }
 
     private List<String> listRowArchives() {

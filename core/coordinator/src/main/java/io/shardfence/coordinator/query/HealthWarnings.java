@@ -1,19 +1,20 @@
 package io.shardfence.coordinator.query;
 
 import io.shardfence.coordinator.context.LeaderContext;
-import java.util.TreeSet;
 import io.shardfence.coordinator.context.ServerStates;
-import io.shardfence.protocol.Groups;
-import io.shardfence.protocol.Defaults;
-import java.util.stream.Stream;
-import java.util.ArrayList;
-import io.shardfence.protocol.wire.NodeRole;
-import java.util.List;
-import java.util.Set;
-import java.util.Map;
-import java.util.TreeMap;
-import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.coordinator.state.Membership;
+import io.shardfence.protocol.Defaults;
+import io.shardfence.protocol.Groups;
+import io.shardfence.protocol.wire.NodeInfo;
+import io.shardfence.protocol.wire.NodeRole;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
 /** Describes the risks that remain while every group has a spare replica. {@code groups} includes the coordinators. */
 record HealthWarnings(LeaderContext context, List<GroupCondition> groups) {
     private static final int MAX_LISTED_NAME_COUNT = 10;
@@ -28,14 +29,16 @@ record HealthWarnings(LeaderContext context, List<GroupCondition> groups) {
                     .mapToLong(server -> context.liveness().getSilentMs(server.getId()))
                     .max()
                     .orElseThrow();
-            warnings.add("the repair of " + joinNames(deferredServers.stream().map(NodeInfo::getName).toList())
+            warnings.add("the repair of "
+                    + joinNames(deferredServers.stream().map(NodeInfo::getName).toList())
                     + " is deferred for up to " + Math.max(1, (Defaults.MAX_REPAIR_DEFERRAL_MS - silentMs) / 60_000)
                     + " more minutes, because more servers than --repair-max-lost allows fell silent together; start them, or run"
                     + " `shardfence repair approve` if they will not return");
         }
         List<Integer> shards = listUnwitnessedShards();
         if (!shards.isEmpty()) {
-            warnings.add("no commit witnesses in " + joinNames(shards.stream().map(Groups::formatName).toList())
+            warnings.add("no commit witnesses in "
+                    + joinNames(shards.stream().map(Groups::formatName).toList())
                     + ": a power cut that one machine does not survive would need an operator. A shard needs two running servers"
                     + " besides those of its replicas, which share no zone or host with each other and a replica");
         }
@@ -59,20 +62,23 @@ record HealthWarnings(LeaderContext context, List<GroupCondition> groups) {
                         .add(Groups.formatName(group.group()))));
         groupsByZone.entrySet().stream()
                 .limit(MAX_LISTED_NAME_COUNT)
-                .forEach(zone -> failures.add(
-                        "the loss of zone " + zone.getKey() + " would take the quorum of " + joinNames(zone.getValue())));
+                .forEach(zone -> failures.add("the loss of zone " + zone.getKey() + " would take the quorum of "
+                        + joinNames(zone.getValue())));
         return failures;
     }
 
     List<String> describeNotes() {
         return hasServersForWitnesses() || context.state().membership.getReplicaCount() != WITNESSED_REPLICA_COUNT
                 ? List.of()
-                : List.of("with fewer than " + MIN_WITNESSED_SERVER_COUNT + " servers the shards have no commit witnesses, so a"
+                : List.of("with fewer than " + MIN_WITNESSED_SERVER_COUNT
+                        + " servers the shards have no commit witnesses, so a"
                         + " power cut that one machine does not survive needs an operator");
     }
 
     int countZoneDependentGroups() {
-        return (int) groups.stream().filter(group -> !listCriticalZones(group).isEmpty()).count();
+        return (int) groups.stream()
+                .filter(group -> !listCriticalZones(group).isEmpty())
+                .count();
     }
 
     /** A shard whose leader has sent no heartbeat yet is not judged. */
@@ -91,7 +97,8 @@ record HealthWarnings(LeaderContext context, List<GroupCondition> groups) {
     }
 
     private boolean hasServersForWitnesses() {
-        return Membership.getMembers(context.state().getTopology(), NodeRole.NODE_ROLE_SERVER).size()
+        return Membership.getMembers(context.state().getTopology(), NodeRole.NODE_ROLE_SERVER)
+                        .size()
                 >= MIN_WITNESSED_SERVER_COUNT;
     }
 

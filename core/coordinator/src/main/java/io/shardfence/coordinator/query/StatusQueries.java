@@ -1,6 +1,5 @@
 package io.shardfence.coordinator.query;
 
-import io.shardfence.coordinator.move.TransferLimits;
 import io.shardfence.coordinator.context.DailySchedule;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.context.QueryTask;
@@ -9,6 +8,7 @@ import io.shardfence.coordinator.move.AbortConfirmations;
 import io.shardfence.coordinator.move.DirectiveSender;
 import io.shardfence.coordinator.move.MoveTracker;
 import io.shardfence.coordinator.move.TrackedCopy;
+import io.shardfence.coordinator.move.TransferLimits;
 import io.shardfence.coordinator.move.WaitReasons;
 import io.shardfence.coordinator.placement.PlacementWarnings;
 import io.shardfence.coordinator.repository.BackupScheduler;
@@ -109,7 +109,9 @@ public record StatusQueries(
                 .setUnwitnessedShardCount(warnings.listUnwitnessedShards().size())
                 .addAllUserLatencies(context.liveness().getUserLatencies().describeLatencies());
         ServerStates.listDeferredServers(context).forEach(server -> status.addDeferredServers(server.getName()));
-        status.getHoldsBuilderList().stream().filter(Hold.Builder::hasReleaseAfterMs).forEach(this::addReleaseTime);
+        status.getHoldsBuilderList().stream()
+                .filter(Hold.Builder::hasReleaseAfterMs)
+                .forEach(this::addReleaseTime);
         BackupScheduler.describeSchedule(state).ifPresent(status::setBackupSchedule);
         boolean hasPendingWork = balancerQueries.describeBalancer(status);
         boolean isSettled = !state.isRolledBack() && moves.getAll().isEmpty() && !hasPendingWork;
@@ -153,8 +155,8 @@ public record StatusQueries(
         ShardsReply.Builder reply = ShardsReply.newBuilder()
                 .setSpareCoordinatorCount(health.assessCoordinators().getSpareCount());
         List<GroupCondition> conditions = health.assessShards();
-        List<GroupCondition> groups =
-                Stream.concat(Stream.of(health.assessCoordinators()), conditions.stream()).toList();
+        List<GroupCondition> groups = Stream.concat(Stream.of(health.assessCoordinators()), conditions.stream())
+                .toList();
         reply.setHealth(health.checkHealth(groups, false))
                 .setZoneDependentGroupCount(health.createWarnings(groups).countZoneDependentGroups());
         Int2IntLinkedOpenHashMap replicaCounts = new Int2IntLinkedOpenHashMap();
@@ -353,7 +355,8 @@ public record StatusQueries(
     private Optional<String> explainSlowMove(TrackedCopy tracked) {
         long defaultBudgetUs = context.state().getSettings().getLatencyBudgetUs();
         ActiveJob job = context.state().jobs.findActive(tracked.copy.getJob());
-        long budgetUs = job == null ? defaultBudgetUs : job.findLatencyBudgetUs().orElse(defaultBudgetUs);
+        long budgetUs =
+                job == null ? defaultBudgetUs : job.findLatencyBudgetUs().orElse(defaultBudgetUs);
         return WaitReasons.explainShards(context, List.of(tracked.copy.getDonor(), tracked.copy.getRecipient()))
                 .or(() -> TransferLimits.explainLimit(context, List.of(tracked), budgetUs));
     }

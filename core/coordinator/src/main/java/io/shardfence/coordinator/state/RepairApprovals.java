@@ -1,12 +1,13 @@
 package io.shardfence.coordinator.state;
 
-import io.shardfence.protocol.Outcomes;
-import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.Defaults;
+import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.wire.CoordinatorCheckpoint;
+import io.shardfence.protocol.wire.Outcome;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+
 /** The servers whose deferred repair an operator has approved. An approval lasts as long as the longest deferral. */
 public final class RepairApprovals {
     private final ClusterState state;

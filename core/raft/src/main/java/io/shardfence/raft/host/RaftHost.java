@@ -1,8 +1,8 @@
 package io.shardfence.raft.host;
 
-import io.shardfence.protocol.env.DiskUsage;
 import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.env.DamagedStores;
+import io.shardfence.protocol.env.DiskUsage;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.KeyValueStore;

@@ -1,8 +1,7 @@
 package io.shardfence.shard.node;
 
-import io.shardfence.protocol.LatencyRecorder;
-import io.shardfence.protocol.wire.LatencySource;
 import io.shardfence.protocol.CoordinatorTokens;
+import io.shardfence.protocol.LatencyRecorder;
 import io.shardfence.protocol.NodeHistory;
 import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.Topologies;
@@ -31,6 +30,7 @@ import io.shardfence.protocol.wire.Directive;
 import io.shardfence.protocol.wire.DiskReport;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.HistoryStatus;
+import io.shardfence.protocol.wire.LatencySource;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.RebuildStatus;
@@ -259,7 +259,9 @@ public final class ServerNode implements Endpoint {
             return Optional.of("it reaches none of the servers that share its shards");
         }
         boolean hearsLeader = server.getNowMs() < leaderHeartbeatExpiryMs;
-        return hearsLeader || 2 * raftHost.listGroupsWithLeader().size() > raftHost.getGroups().size()
+        return hearsLeader
+                        || 2 * raftHost.listGroupsWithLeader().size()
+                                > raftHost.getGroups().size()
                 ? Optional.empty()
                 : Optional.of("it hears neither a coordinator leader nor the leaders of most of its shards");
     }

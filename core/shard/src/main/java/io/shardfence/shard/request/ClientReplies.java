@@ -1,14 +1,14 @@
 package io.shardfence.shard.request;
 
 import io.shardfence.protocol.LatencyRecorder;
-import io.shardfence.protocol.wire.LatencySource;
-import io.shardfence.protocol.env.Scheduler;
 import io.shardfence.protocol.env.DeferredTask;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.Network;
+import io.shardfence.protocol.env.Scheduler;
 import io.shardfence.protocol.wire.DataReply;
 import io.shardfence.protocol.wire.Envelope;
+import io.shardfence.protocol.wire.LatencySource;
 import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.Result;
 import io.shardfence.protocol.wire.ResultCode;

@@ -1,19 +1,19 @@
 package io.shardfence.server.http;
 
-import java.util.Map;
-import io.shardfence.httpapi.Json;
-import io.shardfence.protocol.wire.NodeInfo;
-import java.util.List;
-import io.shardfence.server.node.ListenerSecurity;
 import io.shardfence.httpapi.HttpApi;
+import io.shardfence.httpapi.Json;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.ShardsQuery;
 import io.shardfence.protocol.wire.StatusQuery;
 import io.shardfence.server.metrics.ClusterMetrics;
 import io.shardfence.server.metrics.MetricSet;
 import io.shardfence.server.metrics.NodeMetrics;
+import io.shardfence.server.node.ListenerSecurity;
 import io.shardfence.server.node.NodeContext;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -42,13 +42,16 @@ record MetricsHandler(NodeContext context, QueryGate gate) {
                 () -> Response.create(
                         200,
                         "application/json",
-                        Json.formatBytes(nodes.stream().map(MetricsHandler::describeTarget).toList())),
+                        Json.formatBytes(nodes.stream()
+                                .map(MetricsHandler::describeTarget)
+                                .toList())),
                 encoder);
     }
 
     private static Map<String, Object> describeTarget(NodeInfo node) {
         String host = node.getHost().contains(":") ? "[" + node.getHost() + "]" : node.getHost();
-        return Map.of("targets", List.of(host + ":" + node.getHttpPort()), "labels", Map.of("instance", node.getName()));
+        return Map.of(
+                "targets", List.of(host + ":" + node.getHttpPort()), "labels", Map.of("instance", node.getName()));
     }
 
     private CompletableFuture<Response> collectMetrics(int timeoutMs, Executor encoder) {

@@ -1,7 +1,5 @@
 package io.shardfence.server.http;
 
-import java.util.Optional;
-import io.shardfence.shard.node.ServerNode;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.shardfence.httpapi.HttpApi;
@@ -19,7 +17,9 @@ import io.shardfence.protocol.wire.RecoverRequest;
 import io.shardfence.protocol.wire.WaitingGroup;
 import io.shardfence.protocol.wire.WaitingReplica;
 import io.shardfence.server.node.NodeContext;
+import io.shardfence.shard.node.ServerNode;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
@@ -37,7 +37,8 @@ record NodeHandlers(NodeContext context, AuditOutbox outbox) {
     List<Route> createRoutes() {
         return List.of(
                 new Route("GET", HttpApi.HEALTH_PATH, Route.Access.PUBLIC, request -> reportHealth(Optional.empty())),
-                new Route("GET", HttpApi.READY_PATH, Route.Access.PUBLIC, request -> reportHealth(explainUnreadiness())),
+                new Route(
+                        "GET", HttpApi.READY_PATH, Route.Access.PUBLIC, request -> reportHealth(explainUnreadiness())),
                 new Route("GET", HttpApi.NODE_PATH, Route.Access.READ_ONLY, request -> describeNode()),
                 new Route("POST", HttpApi.RECOVER_PATH, Route.Access.OPERATOR, this::recoverReplicas));
     }

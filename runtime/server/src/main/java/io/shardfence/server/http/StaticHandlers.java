@@ -17,8 +17,16 @@ import java.util.stream.Stream;
 final class StaticHandlers {
     private static final String CONTENT_SECURITY_POLICY =
             "default-src 'self'; frame-ancestors 'none'; form-action 'none'";
-    private static final List<String> SCRIPT_NAMES =
-            List.of("page.js", "backups.js", "charts.js", "dom.js", "format.js", "latency.js", "problems.js", "tables.js", "verdicts.js");
+    private static final List<String> SCRIPT_NAMES = List.of(
+            "page.js",
+            "backups.js",
+            "charts.js",
+            "dom.js",
+            "format.js",
+            "latency.js",
+            "problems.js",
+            "tables.js",
+            "verdicts.js");
 
     private StaticHandlers() {}
 

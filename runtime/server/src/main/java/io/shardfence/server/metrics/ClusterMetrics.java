@@ -41,8 +41,7 @@ public final class ClusterMetrics {
                 "recovery_point_timestamp_seconds",
                 "The cut of the last backup that finished, or 0 if none has. The loss of the cluster would lose the later writes.",
                 (double) status.getLastBackup().getTimeUs() / 1e6);
-        metrics.addGauge(
-                "rolled_back", "1 while the coordinators have lost entries.", status.getRolledBack() ? 1 : 0);
+        metrics.addGauge("rolled_back", "1 while the coordinators have lost entries.", status.getRolledBack() ? 1 : 0);
         metrics.addGauge(
                 "unwitnessed_shards",
                 "Shards without commit witnesses, in a cluster of at least five servers.",

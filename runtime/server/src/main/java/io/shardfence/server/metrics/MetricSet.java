@@ -1,14 +1,14 @@
 package io.shardfence.server.metrics;
 
-import io.shardfence.protocol.wire.LatencyCounts;
-import io.shardfence.protocol.LatencyBuckets;
-import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
-import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.shardfence.protocol.LatencyBuckets;
+import io.shardfence.protocol.wire.LatencyCounts;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -52,11 +52,14 @@ public final class MetricSet {
         for (int bucket = 0; bucket < LatencyBuckets.COUNT - 1; bucket += 2) {
             buckets.bucket(
                     (double) LatencyBuckets.getUpperBoundUs(bucket) / 1e6,
-                    LatencyBuckets.getCount(counts, bucket) + (bucket == 0 ? 0 : LatencyBuckets.getCount(counts, bucket - 1)));
+                    LatencyBuckets.getCount(counts, bucket)
+                            + (bucket == 0 ? 0 : LatencyBuckets.getCount(counts, bucket - 1)));
         }
         buckets.bucket(Double.POSITIVE_INFINITY, LatencyBuckets.getCount(counts, LatencyBuckets.COUNT - 1));
-        histograms.computeIfAbsent(
-                        name, key -> HistogramSnapshot.builder().name(PREFIX + name).help(help))
+        histograms
+                .computeIfAbsent(
+                        name,
+                        key -> HistogramSnapshot.builder().name(PREFIX + name).help(help))
                 .dataPoint(HistogramSnapshot.HistogramDataPointSnapshot.builder()
                         .classicHistogramBuckets(buckets.build())
                         .sum((double) counts.getTotalUs() / 1e6)

@@ -1,19 +1,19 @@
 package io.shardfence.server.metrics;
 
-import java.security.cert.X509Certificate;
-import io.shardfence.protocol.wire.LatencyCounts;
-import io.shardfence.protocol.wire.VersionReport;
-import java.util.stream.Collectors;
-import java.util.List;
-import java.util.Set;
-import java.util.Map;
-import io.shardfence.protocol.env.DiskUsage;
 import io.shardfence.httpapi.ProtoTrees;
+import io.shardfence.protocol.env.DiskUsage;
+import io.shardfence.protocol.wire.LatencyCounts;
 import io.shardfence.protocol.wire.ResultCode;
+import io.shardfence.protocol.wire.VersionReport;
 import io.shardfence.raft.host.RaftHost;
 import io.shardfence.server.node.NodeContext;
 import io.shardfence.shard.node.ServerNode;
 import io.shardfence.shard.node.ShardView;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** What one node knows by itself. */
 public final class NodeMetrics {
@@ -31,7 +31,10 @@ public final class NodeMetrics {
                 host.getWaitingReplicas().size());
         metrics.addCounter("elections", "Elections that this node won.", (double) host.getElectionCount());
         TransferMetrics.addMetrics(metrics, host.getTransfers(), host.getPacer());
-        metrics.addGauge("shards", "Shards in this node's topology.", context.topology().get().getShardsCount());
+        metrics.addGauge(
+                "shards",
+                "Shards in this node's topology.",
+                context.topology().get().getShardsCount());
         addVersionMetrics(metrics, context);
         addDiskMetrics(metrics, host.getDiskUsage());
         ServerNode server = context.serverNode();
@@ -62,7 +65,8 @@ public final class NodeMetrics {
                 "certificate_expiry_timestamp_seconds",
                 "When the first of the certificates expires that this node has loaded from a file.",
                 loaded.stream()
-                        .mapToDouble(certificate -> certificate.getNotAfter().toInstant().getEpochSecond())
+                        .mapToDouble(certificate ->
+                                certificate.getNotAfter().toInstant().getEpochSecond())
                         .min()
                         .orElse(0),
                 "file",
@@ -81,17 +85,23 @@ public final class NodeMetrics {
                 ProtoTrees.formatEnum(context.node().toNodeInfo().getRole()),
                 "version",
                 version.getRelease());
-        metrics.addGauge("active_cluster_version", "The cluster version that this node uses.", version.getActiveVersion());
-        metrics.addGauge("max_cluster_version", "The highest cluster version that this build supports.", version.getMaxVersion());
+        metrics.addGauge(
+                "active_cluster_version", "The cluster version that this node uses.", version.getActiveVersion());
+        metrics.addGauge(
+                "max_cluster_version",
+                "The highest cluster version that this build supports.",
+                version.getMaxVersion());
     }
 
     private static void addDiskMetrics(MetricSet metrics, DiskUsage usage) {
         if (usage.capacityBytes() == 0) {
             return;
         }
-        metrics.addGauge("disk_capacity_bytes", "The size of the data directory's file system.", (double) usage.capacityBytes());
+        metrics.addGauge(
+                "disk_capacity_bytes", "The size of the data directory's file system.", (double) usage.capacityBytes());
         metrics.addGauge("disk_free_bytes", "Its free space.", (double) usage.freeBytes());
-        metrics.addGauge("disk_reserve_bytes", "The free space below which the node refuses writes.", (double) usage.reserveBytes());
+        metrics.addGauge("disk_reserve_bytes", "The free space below which the node refuses writes.", (double)
+                usage.reserveBytes());
         metrics.addGauge(
                 "disk_used_ratio",
                 "The used share of the file system without the reserve, whoever uses it. At 1 the node refuses writes.",
@@ -101,7 +111,10 @@ public final class NodeMetrics {
 
     /** These need no coordinator, so they also show the outages that the cluster's metrics do not survive. */
     private static void addAvailabilityMetrics(MetricSet metrics, ServerNode server) {
-        metrics.addGauge("router_ready", "1 if GET /ready answers 200.", server.explainUnreadiness().isEmpty() ? 1 : 0);
+        metrics.addGauge(
+                "router_ready",
+                "1 if GET /ready answers 200.",
+                server.explainUnreadiness().isEmpty() ? 1 : 0);
         Set<Integer> ledShards = server.getShardViews().stream()
                 .filter(view -> view.leader() && server.getHistory().isVerified())
                 .map(ShardView::shard)
@@ -120,7 +133,11 @@ public final class NodeMetrics {
         for (LatencyCounts counts : server.getRouterLatencies().getTotals()) {
             String kind = counts.getWrite() ? "write" : "read";
             metrics.addHistogram(
-                    "request_seconds", "Reads and writes of this router's clients, with all retries.", counts, "kind", kind);
+                    "request_seconds",
+                    "Reads and writes of this router's clients, with all retries.",
+                    counts,
+                    "kind",
+                    kind);
             metrics.addCounter(
                     "request_failures",
                     "Those that ended with UNAVAILABLE, UNKNOWN or OVERLOADED.",

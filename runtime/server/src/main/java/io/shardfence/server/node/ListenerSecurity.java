@@ -1,9 +1,5 @@
 package io.shardfence.server.node;
 
-import java.util.stream.Collectors;
-import java.util.List;
-import java.util.stream.Stream;
-import java.util.Map;
 import io.netty.handler.ssl.SslContext;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.ConfigException;
@@ -11,8 +7,12 @@ import io.shardfence.config.Credentials;
 import io.shardfence.config.NodeEntry;
 import io.shardfence.transport.TlsContexts;
 import java.net.InetAddress;
-import java.security.cert.X509Certificate;
 import java.net.UnknownHostException;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the HTTP and RESP listeners of a cluster with credentials require of their clients. */

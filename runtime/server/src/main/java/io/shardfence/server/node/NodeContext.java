@@ -1,12 +1,12 @@
 package io.shardfence.server.node;
 
-import io.shardfence.protocol.env.NodeVersion;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.NodeEntry;
 import io.shardfence.coordinator.CoordinatorNode;
 import io.shardfence.protocol.NodeHistory;
+import io.shardfence.protocol.env.NodeVersion;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.raft.host.RaftHost;
 import io.shardfence.raft.volume.MarkerKeeper;

@@ -1,8 +1,8 @@
 package io.shardfence.server.resp;
 
-import io.shardfence.protocol.LatencyRecorder;
 import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
+import io.shardfence.protocol.LatencyRecorder;
 import io.shardfence.protocol.env.Scheduler.Cancellable;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.RowCursor;

@@ -337,7 +337,9 @@ final class OperationWindow {
                 keyspace.recordLatency(
                         isWrite(),
                         TimeUnit.NANOSECONDS.toMicros(outageClock.getNowNs() - creationNs),
-                        isClusterFailure(result) && !result.equals(CANCELLED_RESULT) && result.status() != DataResult.Status.INVALID);
+                        isClusterFailure(result)
+                                && !result.equals(CANCELLED_RESULT)
+                                && result.status() != DataResult.Status.INVALID);
             }
         }
 

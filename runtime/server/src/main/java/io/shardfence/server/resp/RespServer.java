@@ -1,10 +1,10 @@
 package io.shardfence.server.resp;
 
-import io.shardfence.protocol.LatencyRecorder;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.util.concurrent.EventExecutor;
+import io.shardfence.protocol.LatencyRecorder;
 import io.shardfence.routing.Caller;
 import io.shardfence.routing.ClusterClient;
 import io.shardfence.transport.MemoryBudget;

@@ -1,12 +1,12 @@
 package io.shardfence.server.http;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.shardfence.httpapi.HttpApi;
 import io.shardfence.server.node.ListenerSecurity;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
