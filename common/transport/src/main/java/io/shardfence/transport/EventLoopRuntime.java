@@ -1,5 +1,6 @@
 package io.shardfence.transport;
 
+import java.util.concurrent.CopyOnWriteArrayList;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -14,7 +15,6 @@ import io.shardfence.protocol.env.NodeVersion;
 import io.shardfence.protocol.env.Tracer;
 import io.shardfence.protocol.wire.NodeInfo;
 import java.security.SecureRandom;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The production {@link Environment}: one Netty event loop thread runs the timers, the logic and the network I/O of a process,
- * except for a node's table files.
+ * except for a node's table files and the connections of a server's router threads.
  * The methods of this class may be called from any thread; those of the environment only from the event loop.
  *
  * <p>An exception from the logic is an invariant failure. It goes to {@code onFailure}, and no logic runs afterwards.
@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 public final class EventLoopRuntime implements Executor, AutoCloseable {
     private static final long CLOSE_TIMEOUT_MS = 2_000;
 
-    private final List<EventLoopGroup> groups = new ArrayList<>();
+    private final List<EventLoopGroup> groups = new CopyOnWriteArrayList<>();
     private final EventLoop eventLoop;
     private final EventLoopScheduler scheduler;
     private final PeerNetwork network;
@@ -47,10 +47,13 @@ public final class EventLoopRuntime implements Executor, AutoCloseable {
     /** Null in a node, whose own threads cannot outrun its loop as a client's callers can. */
     private final @Nullable SlicedExecutor callerTasks;
 
+    private final SlicedExecutor routerTasks;
     private final Environment environment;
     private final SocketBudget sockets;
+    private final Consumer<Throwable> onFailure;
 
     private EventLoopRuntime(ClusterFile file, int nodeId, ProcessId process, Consumer<Throwable> onFailure) {
+        this.onFailure = onFailure;
         Credentials credentials = file.getCredentials();
         TlsContexts tls = credentials == null ? null : new TlsContexts(credentials, nodeId != 0);
         sockets = nodeId == 0 ? SocketBudget.createUnlimited() : new SocketBudget(DescriptorLimits.readProcessLimits());
@@ -77,6 +80,7 @@ public final class EventLoopRuntime implements Executor, AutoCloseable {
         network = networkFactory.apply(false);
         eventLoop = network.getEventLoop();
         scheduler = network.getScheduler();
+        routerTasks = new SlicedExecutor(eventLoop);
         callerTasks = nodeId == 0 ? new SlicedExecutor(eventLoop) : null;
         laneRouter = nodeId == 0 ? null : new LaneRouter(nodeId, network, networkFactory.apply(true));
         Network allLanes = laneRouter == null ? network : laneRouter;
@@ -158,12 +162,31 @@ public final class EventLoopRuntime implements Executor, AutoCloseable {
 
     /** Opens a listening socket whose connections run on the event loop. It blocks, so call it from another thread. */
     public Channel bind(String host, int port, Consumer<Channel> initializer) {
-        return Sockets.bind(eventLoop, host, port, channel -> {
+        return bindDispatcher(host, port, channel -> {}, accepted -> accepted.register(eventLoop, initializer, () -> {}));
+    }
+
+    /**
+     * As {@link #bind}, but {@code dispatcher} chooses each connection's event loop. {@code firstInitializer} runs on that loop,
+     * before the dispatcher's own initializer.
+     */
+    public Channel bindDispatcher(
+            String host, int port, Consumer<Channel> firstInitializer, Consumer<AcceptedChannel> dispatcher) {
+        Consumer<Channel> commonInitializer = channel -> {
             sockets.addChannel(channel);
             if (channel.isOpen()) {
-                initializer.accept(channel);
+                firstInitializer.accept(channel);
             }
-        });
+        };
+        return Sockets.bind(
+                eventLoop, host, port, channel -> dispatcher.accept(new AcceptedChannel(channel, commonInitializer)));
+    }
+
+    /** Starts another event loop, which ends with this runtime. */
+    public RouterEventLoop startRouterThread() {
+        EventLoopGroup group = Sockets.createEventLoopGroup("router-loop", Thread.NORM_PRIORITY);
+        groups.add(group);
+        EventLoop loop = group.next();
+        return new RouterEventLoop(loop, new EventLoopScheduler(loop, onFailure), routerTasks, scheduler);
     }
 
     /** Accepts nodes and clients. It blocks as {@link #bind} does. */
@@ -175,7 +198,7 @@ public final class EventLoopRuntime implements Executor, AutoCloseable {
     @Override
     public void close() {
         scheduler.stop();
-        // The table loop ends first, because it passes tasks to the main loop.
+        // The other loops end first, because they pass tasks to the main loop.
         for (int index = groups.size() - 1; index >= 0; index--) {
             var termination = groups.get(index).shutdownGracefully(0, CLOSE_TIMEOUT_MS, TimeUnit.MILLISECONDS);
             if (!eventLoop.inEventLoop()) {

@@ -1,5 +1,8 @@
 package io.shardfence.transport;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.CopyOnWriteArrayList;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -9,7 +12,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Limits the input and the replies that the connections of one process hold. It is confined to the event loop.
+ * Limits the input and the replies that the connections of one process hold. An instance and its accounts are confined to one
+ * event loop, and {@link #createShare} returns the instance of another.
  *
  * <p>A connection reserves bytes before it reads input or asks for a value. It may work ahead up to a share of the free
  * bytes, and waits in a FIFO queue for what it cannot do without. A reserve, of which an account gets only
@@ -29,20 +33,37 @@ public final class MemoryBudget {
     private static final int FREE_SHARE_DIVISOR = 5;
     private static final int RESERVE_DIVISOR = 16;
 
+    /** A share publishes its changes in steps of this fraction of the limit, so that the threads rarely write one cache line. */
+    private static final int PUBLICATION_DIVISOR = 256;
+
     private final EventExecutor executor;
-    private final Consumer<String> warningLog;
+    private final Ledger ledger;
     private final long limitBytes;
     /** The rest of the limit is for replies that need no reservation. */
     private final long reservableBytes;
 
     private final Set<Account> accounts = new LinkedHashSet<>();
-    private final Set<Account> waiters = new LinkedHashSet<>();
-    /** One account may exceed the limit, so that requests which each hold a part of their bytes cannot deadlock. */
-    private @Nullable Account overdraftHolder;
+    private long unpublishedBytes;
 
-    private long overdraftBaseBytes;
-    private long usedBytes;
-    private boolean tickScheduled;
+    /** What the shares have in common. Its monitor guards {@link #waiters} and the grants to them. */
+    private static final class Ledger {
+        final Consumer<String> warningLog;
+        final List<MemoryBudget> shares = new CopyOnWriteArrayList<>();
+        final AtomicLong publishedBytes = new AtomicLong();
+        final AtomicBoolean tickScheduled = new AtomicBoolean();
+        final Set<Account> waiters = new LinkedHashSet<>();
+        volatile boolean hasWaiters;
+
+        /** One account may exceed the limit, so that requests which each hold a part of their bytes cannot deadlock. */
+        volatile @Nullable Account overdraftHolder;
+
+        /** What that account has gained since it became the holder. */
+        volatile long overdraftBytes;
+
+        Ledger(Consumer<String> warningLog) {
+            this.warningLog = warningLog;
+        }
+    }
 
     /** What a connection waits for from its client. */
     public enum ClientWait {
@@ -51,11 +72,22 @@ public final class MemoryBudget {
         OUTPUT
     }
 
+    /** {@code warningLog} runs on {@code executor}. */
     public MemoryBudget(EventExecutor executor, long limitBytes, Consumer<String> warningLog) {
+        this(executor, limitBytes, new Ledger(warning -> runOnLoop(executor, () -> warningLog.accept(warning))));
+    }
+
+    private MemoryBudget(EventExecutor executor, long limitBytes, Ledger ledger) {
         this.executor = executor;
         this.limitBytes = limitBytes;
         this.reservableBytes = limitBytes / 4 * 3;
-        this.warningLog = warningLog;
+        this.ledger = ledger;
+        ledger.shares.add(this);
+    }
+
+    /** Returns the instance for the connections of {@code otherExecutor}, which has the same limit, queue and overdraft. */
+    public MemoryBudget createShare(EventExecutor otherExecutor) {
+        return new MemoryBudget(otherExecutor, limitBytes, ledger);
     }
 
     /** {@code onAvailable} must only schedule a turn. {@code onEviction} must close the connection. */
@@ -65,8 +97,9 @@ public final class MemoryBudget {
         return account;
     }
 
+    /** It is exact for this share, and lacks less than 1/256 of the limit for each other one. */
     public long getUsedBytes() {
-        return usedBytes;
+        return ledger.publishedBytes.get() + unpublishedBytes;
     }
 
     public long getLimitBytes() {
@@ -74,56 +107,100 @@ public final class MemoryBudget {
     }
 
     boolean isExhausted() {
-        return usedBytes >= limitBytes;
+        return getUsedBytes() >= limitBytes;
+    }
+
+    private static void runOnLoop(EventExecutor loop, Runnable task) {
+        if (loop.inEventLoop()) {
+            task.run();
+        } else {
+            loop.execute(task);
+        }
+    }
+
+    private void addUsedBytes(long byteCount) {
+        unpublishedBytes += byteCount;
+        if (Math.abs(unpublishedBytes) >= limitBytes / PUBLICATION_DIVISOR || ledger.hasWaiters) {
+            ledger.publishedBytes.addAndGet(unpublishedBytes);
+            unpublishedBytes = 0;
+        }
     }
 
     private boolean canGrant(Account account, long byteCount) {
-        return usedBytes + byteCount <= reservableBytes || overdraftHolder == null || overdraftHolder == account;
+        Account holder = ledger.overdraftHolder;
+        return getUsedBytes() + byteCount <= reservableBytes || holder == null || holder == account;
     }
 
     /** Each grant lowers the share, so large accounts stop growing while the reserve still has room for any smaller one. */
     private boolean isWithinReserveShare(long accountBytes) {
-        long overdraftBytes = overdraftHolder == null ? 0 : overdraftHolder.heldBytes - overdraftBaseBytes;
-        long freeBytes = limitBytes / RESERVE_DIVISOR - Math.max(0, usedBytes - overdraftBytes - reservableBytes);
-        return accountBytes <= Math.max(GUARANTEED_BYTES, freeBytes / FREE_SHARE_DIVISOR);
+        if (accountBytes <= GUARANTEED_BYTES) {
+            return true;
+        }
+        long freeBytes =
+                limitBytes / RESERVE_DIVISOR - Math.max(0, getUsedBytes() - ledger.overdraftBytes - reservableBytes);
+        return accountBytes <= freeBytes / FREE_SHARE_DIVISOR;
     }
 
     private void wakeFirstWaiter() {
-        if (!waiters.isEmpty()) {
-            Account first = waiters.iterator().next();
-            if (canGrant(first, first.requestedBytes)) {
-                first.onAvailable.run();
+        if (ledger.hasWaiters) {
+            synchronized (ledger) {
+                Account first =
+                        ledger.waiters.isEmpty() ? null : ledger.waiters.iterator().next();
+                if (first != null && canGrant(first, first.requestedBytes)) {
+                    first.wakeConnection();
+                }
             }
         }
     }
 
     private void scheduleTick() {
-        if (!tickScheduled && (!waiters.isEmpty() || isExhausted())) {
-            tickScheduled = true;
-            var unused = executor.schedule(this::evictStalledAccounts, TICK_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        if (!ledger.tickScheduled.get()
+                && (ledger.hasWaiters || isExhausted())
+                && ledger.tickScheduled.compareAndSet(false, true)) {
+            var unused = executor.schedule(this::runTick, TICK_INTERVAL_MS, TimeUnit.MILLISECONDS);
         }
     }
 
-    /** Stalls are counted in ticks, so that a pause of this process counts against no client. */
-    private void evictStalledAccounts() {
-        long missingBytes = usedBytes - (waiters.isEmpty() ? limitBytes - 1 : reservableBytes);
-        for (Account waiter : waiters) {
-            missingBytes += waiter.requestedBytes;
-            if (isWithinReserveShare(waiter.heldBytes + waiter.requestedBytes)) {
-                waiter.onAvailable.run();
+    private void runTick() {
+        long missingBytes;
+        synchronized (ledger) {
+            missingBytes = getUsedBytes() - (ledger.waiters.isEmpty() ? limitBytes - 1 : reservableBytes);
+            for (Account waiter : ledger.waiters) {
+                missingBytes += waiter.requestedBytes;
+                if (isWithinReserveShare(waiter.heldBytesAtRefusal + waiter.requestedBytes)) {
+                    waiter.wakeConnection();
+                }
             }
         }
+        // Another share may have released its bytes just before it saw the waiter.
+        wakeFirstWaiter();
+        visitShare(0, missingBytes);
+    }
+
+    /** Lets each share in turn evict accounts, and then ends the tick. */
+    private void visitShare(int index, long missingBytes) {
+        if (index == ledger.shares.size()) {
+            ledger.tickScheduled.set(false);
+            scheduleTick();
+            return;
+        }
+        MemoryBudget share = ledger.shares.get(index);
+        runOnLoop(share.executor, () -> share.visitShare(index + 1, share.evictStalledAccounts(missingBytes)));
+    }
+
+    /** Returns the bytes that are still missing. Stalls are counted in ticks, so that a pause of this process counts against no client. */
+    private long evictStalledAccounts(long missingBytes) {
+        long remainingBytes = missingBytes;
         for (Account account : List.copyOf(accounts)) {
-            if (missingBytes > 0 && account.countStallTick()) {
-                missingBytes -= account.heldBytes;
-                warningLog.accept("closed a client connection that had stalled with " + account.heldBytes
+            if (remainingBytes > 0 && account.countStallTick()) {
+                remainingBytes -= account.heldBytes;
+                ledger.warningLog.accept("closed a client connection that had stalled with " + account.heldBytes
                         + " bytes of input or unread replies, because the budget of " + limitBytes
                         + " bytes is used up");
                 account.onEviction.run();
             }
         }
-        tickScheduled = false;
-        scheduleTick();
+        return remainingBytes;
     }
 
     /** The bytes of one connection. */
@@ -131,7 +208,13 @@ public final class MemoryBudget {
         private final Runnable onAvailable;
         private final Runnable onEviction;
         private long heldBytes;
+        private long overdraftBaseBytes;
+
+        /** The ledger's monitor guards this field and the next. */
         private long requestedBytes;
+
+        private long heldBytesAtRefusal;
+        private boolean isWaiting;
         private boolean refusedInTurn;
         private ClientWait clientWait = ClientWait.NONE;
         private int stallTickCount;
@@ -146,7 +229,7 @@ public final class MemoryBudget {
         public boolean tryReserveBytes(long byteCount) {
             long newBytes = heldBytes + byteCount;
             boolean granted = isWithinReserveShare(newBytes)
-                    || (waiters.isEmpty() && newBytes <= (reservableBytes - usedBytes) / FREE_SHARE_DIVISOR);
+                    || (!ledger.hasWaiters && newBytes <= (reservableBytes - getUsedBytes()) / FREE_SHARE_DIVISOR);
             if (granted) {
                 addBytes(byteCount);
             }
@@ -155,37 +238,53 @@ public final class MemoryBudget {
 
         /** Reserves bytes that the connection needs for any progress. After a refusal, {@code onAvailable} runs. */
         public boolean reserveBytes(long byteCount) {
-            if (!isWithinReserveShare(heldBytes + byteCount)) {
-                boolean isNext = waiters.isEmpty() || waiters.iterator().next() == this || overdraftHolder == this;
+            if (isWithinReserveShare(heldBytes + byteCount)) {
+                addBytes(byteCount);
+            } else if (!reserveInOrder(byteCount)) {
+                return false;
+            }
+            leaveQueue();
+            return true;
+        }
+
+        private boolean reserveInOrder(long byteCount) {
+            synchronized (ledger) {
+                boolean isNext = ledger.waiters.isEmpty()
+                        || ledger.waiters.iterator().next() == this
+                        || ledger.overdraftHolder == this;
                 if (!isNext || !canGrant(this, byteCount)) {
                     requestedBytes = byteCount;
+                    heldBytesAtRefusal = heldBytes;
                     refusedInTurn = true;
-                    waiters.add(this);
+                    isWaiting = true;
+                    ledger.waiters.add(this);
+                    ledger.hasWaiters = true;
                     scheduleTick();
                     return false;
                 }
-                if (overdraftHolder == null && usedBytes + byteCount > reservableBytes) {
-                    overdraftHolder = this;
+                if (ledger.overdraftHolder == null && getUsedBytes() + byteCount > reservableBytes) {
                     overdraftBaseBytes = heldBytes;
+                    ledger.overdraftHolder = this;
                 }
+                addBytes(byteCount);
+                return true;
             }
-            addBytes(byteCount);
-            leaveQueue();
-            return true;
         }
 
         /** Counts bytes that exist already, or releases some if {@code byteCount} is negative. */
         public void addBytes(long byteCount) {
             heldBytes += byteCount;
-            usedBytes += byteCount;
+            addUsedBytes(byteCount);
+            if (ledger.overdraftHolder == this) {
+                boolean isRepaid = byteCount < 0 && heldBytes <= Math.max(overdraftBaseBytes, GUARANTEED_BYTES);
+                ledger.overdraftBytes = isRepaid ? 0 : heldBytes - overdraftBaseBytes;
+                ledger.overdraftHolder = isRepaid ? null : this;
+            }
             if (byteCount >= 0) {
                 scheduleTick();
-                return;
+            } else {
+                wakeFirstWaiter();
             }
-            if (overdraftHolder == this && heldBytes <= Math.max(overdraftBaseBytes, GUARANTEED_BYTES)) {
-                overdraftHolder = null;
-            }
-            wakeFirstWaiter();
         }
 
         public long getHeldBytes() {
@@ -194,7 +293,7 @@ public final class MemoryBudget {
 
         /** Returns whether input that arrived without a reservation is too much to keep. */
         public boolean isOverLimit() {
-            return heldBytes > GUARANTEED_BYTES && usedBytes > limitBytes + limitBytes / 2;
+            return heldBytes > GUARANTEED_BYTES && getUsedBytes() > limitBytes + limitBytes / 2;
         }
 
         /** Ends a turn of the connection. It keeps its position in the queue only if the turn asked in vain. */
@@ -231,9 +330,18 @@ public final class MemoryBudget {
         }
 
         private void leaveQueue() {
-            if (!waiters.isEmpty() && waiters.remove(this)) {
+            if (isWaiting) {
+                isWaiting = false;
+                synchronized (ledger) {
+                    ledger.waiters.remove(this);
+                    ledger.hasWaiters = !ledger.waiters.isEmpty();
+                }
                 wakeFirstWaiter();
             }
+        }
+
+        private void wakeConnection() {
+            runOnLoop(executor, onAvailable);
         }
 
         /** Returns whether the client has stalled for too long. */

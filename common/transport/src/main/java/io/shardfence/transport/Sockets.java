@@ -1,5 +1,7 @@
 package io.shardfence.transport;
 
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufAllocator;
@@ -65,14 +67,21 @@ final class Sockets {
         return PooledByteBufAllocator.DEFAULT;
     }
 
-    static Channel bind(EventLoop eventLoop, String host, int port, Consumer<Channel> initializer) {
+    /** {@code acceptor} gets each connection on {@code eventLoop}, and must register it with an event loop. */
+    static Channel bind(EventLoop eventLoop, String host, int port, Consumer<Channel> acceptor) {
         ChannelFuture future = new ServerBootstrap()
                 .group(eventLoop)
                 .channelFactory(
                         () -> Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel())
                 .option(ChannelOption.SO_REUSEADDR, true)
-                .childOption(ChannelOption.ALLOCATOR, getAllocator())
-                .childHandler(createInitializer(initializer))
+                // The bootstrap's own handler gets no connection, but still pauses the listener after a failed accept.
+                .handler(new ChannelInboundHandlerAdapter() {
+                    @Override
+                    public void channelRead(ChannelHandlerContext context, Object channel) {
+                        acceptor.accept((Channel) channel);
+                    }
+                })
+                .childHandler(new ChannelInboundHandlerAdapter())
                 .bind(host, port)
                 .awaitUninterruptibly();
         if (!future.isSuccess()) {
@@ -106,7 +115,7 @@ final class Sockets {
         }
     }
 
-    private static ChannelInitializer<Channel> createInitializer(Consumer<Channel> initializer) {
+    static ChannelInitializer<Channel> createInitializer(Consumer<Channel> initializer) {
         return new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {

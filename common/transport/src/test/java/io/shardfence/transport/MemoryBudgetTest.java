@@ -1,5 +1,8 @@
 package io.shardfence.transport;
 
+import java.util.stream.Stream;
+import java.util.concurrent.CountDownLatch;
+import io.netty.util.concurrent.DefaultEventExecutor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -65,6 +68,85 @@ class MemoryBudgetTest {
 
         assertThat(openAccount("medium").reserveBytes(2 * MemoryBudget.GUARANTEED_BYTES))
                 .isTrue();
+    }
+
+    @Test
+    void sharesHaveOneLimitAndOneQueue() {
+        Account holder = exhaustBudget();
+        MemoryBudget share = budget.createShare(channel.eventLoop());
+        Account first = share.openAccount(() -> wokenNames.add("first"), () -> {});
+        Account second = openAccount("second");
+
+        assertThat(share.getUsedBytes()).isEqualTo(budget.getUsedBytes());
+        assertThat(first.reserveBytes(2 * MIB)).isFalse();
+        assertThat(second.reserveBytes(MIB)).isFalse();
+        holder.addBytes(-10 * MIB);
+
+        assertThat(wokenNames).containsExactly("first");
+        assertThat(second.reserveBytes(MIB)).isFalse();
+        assertThat(first.reserveBytes(2 * MIB)).isTrue();
+        assertThat(wokenNames).containsExactly("first", "second");
+    }
+
+    @Test
+    void waiterOfOneShareEvictsAStalledAccountOfAnother() {
+        exhaustBudget().setClientWait(MemoryBudget.ClientWait.OUTPUT);
+        Account waiter = budget.createShare(channel.eventLoop()).openAccount(() -> {}, () -> {});
+        assertThat(waiter.reserveBytes(2 * MIB)).isFalse();
+
+        for (int tick = 0; tick <= MemoryBudget.MAX_STALL_TICK_COUNT; tick++) {
+            assertThat(evictedNames).isEmpty();
+            channel.advanceTimeBy(MemoryBudget.TICK_INTERVAL_MS, TimeUnit.MILLISECONDS);
+            channel.runPendingTasks();
+        }
+
+        assertThat(evictedNames).hasSize(1);
+    }
+
+    /** Each thread needs more than the budget has left for both, so they must wake each other. */
+    @Test
+    void threadsThatTakeTurnsAllFinishAndReleaseEverything() throws InterruptedException {
+        List<DefaultEventExecutor> threads =
+                Stream.generate(DefaultEventExecutor::new).limit(4).toList();
+        MemoryBudget root = new MemoryBudget(threads.get(0), 40 * MIB, warning -> {});
+        CountDownLatch remainingGrants = new CountDownLatch(threads.size() * 500);
+        for (DefaultEventExecutor thread : threads) {
+            thread.execute(new GrantLoop(thread, root.createShare(thread), 500, remainingGrants)::runTurn);
+        }
+
+        assertThat(remainingGrants.await(1, TimeUnit.MINUTES)).isTrue();
+        assertThat(root.getUsedBytes()).isZero();
+        for (DefaultEventExecutor thread : threads) {
+            thread.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
+        }
+    }
+
+    private static final class GrantLoop {
+        private static final int GRANT_BYTES = 20 * MIB;
+
+        private final DefaultEventExecutor thread;
+        private final Account account;
+        private final CountDownLatch remainingGrants;
+        private int remainingCount;
+
+        GrantLoop(DefaultEventExecutor thread, MemoryBudget share, int grantCount, CountDownLatch remainingGrants) {
+            this.thread = thread;
+            this.account = share.openAccount(() -> thread.execute(this::runTurn), () -> {});
+            this.remainingCount = grantCount;
+            this.remainingGrants = remainingGrants;
+        }
+
+        void runTurn() {
+            if (account.getHeldBytes() == 0 && remainingCount > 0 && account.reserveBytes(GRANT_BYTES)) {
+                remainingCount--;
+                thread.execute(() -> {
+                    account.addBytes(-GRANT_BYTES);
+                    remainingGrants.countDown();
+                    runTurn();
+                });
+            }
+            account.finishTurn();
+        }
     }
 
     @Test

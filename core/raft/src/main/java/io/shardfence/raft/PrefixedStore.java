@@ -67,6 +67,11 @@ public final class PrefixedStore implements KeyValueStore {
     }
 
     @Override
+    public byte @Nullable [] readCached(byte[] key) {
+        return store.readCached(addPrefix(key));
+    }
+
+    @Override
     public StoreSnapshot openSnapshot(KeyRange range) {
         return new Snapshot(getOpenStore().openSnapshot(addPrefix(range)));
     }

@@ -33,11 +33,18 @@ final class AbandonedWrites {
     }
 
     Consumer<Caller> prepareAbandonment() {
+        trackWrites();
+        return createAbandonment(batcher.copyConfirmedTimes(), lastSequence);
+    }
+
+    /** Must precede the writes of any caller whose connection may close. */
+    void trackWrites() {
         if (startedWrites == null) {
             startedWrites = new RecentWrites();
         }
-        Int2LongMap times = batcher.copyConfirmedTimes();
-        long sequence = lastSequence;
+    }
+
+    static Consumer<Caller> createAbandonment(Int2LongMap times, long sequence) {
         return caller -> {
             if (caller.abandonmentTimes == null) {
                 caller.abandonmentTimes = times;

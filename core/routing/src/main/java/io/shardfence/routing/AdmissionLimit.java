@@ -1,5 +1,6 @@
 package io.shardfence.routing;
 
+import java.util.function.IntSupplier;
 /**
  * Tells callers that can wait, such as a router's connections, when to hold further operations back. It keeps the first
  * attempts that are queued or in flight to what the servers answer in {@link #INTERVAL_MS}, so none times out or is shed.
@@ -16,6 +17,7 @@ final class AdmissionLimit {
     /** Callers within their shares can double it, which must stay below the limit of pending operations. */
     static final int MAX_LIMIT = DataOperations.MAX_PENDING_OPERATIONS / 4;
 
+    private IntSupplier clientCount = () -> 1;
     private int firstAttemptCount;
     private long intervalStartMs;
     private int endedCount;
@@ -30,6 +32,20 @@ final class AdmissionLimit {
         endedCount++;
     }
 
+    /** Undoes {@link #onFirstAttemptAccepted}. */
+    void onFirstAttemptWithdrawn() {
+        firstAttemptCount--;
+    }
+
+    /** Divides {@link #MAX_LIMIT} among the clients of one router. */
+    void setClientCount(IntSupplier count) {
+        clientCount = count;
+    }
+
+    int getClientCount() {
+        return clientCount.getAsInt();
+    }
+
     /** Must run several times in each interval in which operations are pending, and before the first of them. */
     void advanceInterval(long nowMs) {
         long elapsedMs = nowMs - intervalStartMs;
@@ -42,7 +58,7 @@ final class AdmissionLimit {
 
     /** Below its equal share a caller is always admitted, so that no other caller starves it. */
     boolean admitsOperation(int callerOperationCount, int callerCount, int pendingCount) {
-        int limit = Math.min(MAX_LIMIT, Math.max(MIN_LIMIT, Math.max(previousEndedCount, endedCount)));
+        int limit = Math.min(MAX_LIMIT / getClientCount(), Math.max(MIN_LIMIT, Math.max(previousEndedCount, endedCount)));
         return (long) callerOperationCount * callerCount < limit
                 || (firstAttemptCount < limit && pendingCount < 2 * MAX_LIMIT);
     }

@@ -1,5 +1,15 @@
 package io.shardfence.routing;
 
+import io.shardfence.protocol.Positions;
+import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.env.Scheduler;
+import io.shardfence.protocol.env.RouterThread;
+import io.shardfence.protocol.env.ReadPermit;
+import io.shardfence.protocol.wire.RoutePage;
+import io.shardfence.protocol.wire.ChunkRange;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import java.util.function.BiConsumer;
+import java.util.function.IntSupplier;
 import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
 import io.shardfence.protocol.DataRelays;
@@ -42,6 +52,8 @@ public final class ClusterClient implements Endpoint {
     private final PeerHealth health;
     private final AdminRequests admin;
     private final TopologyCache topology;
+    private final RouteTable routes;
+    private final LeaderCache leaders;
     private final ServerPaths paths;
     private final DataOperations operations;
     private final RollbackCheck rollbackCheck;
@@ -52,6 +64,9 @@ public final class ClusterClient implements Endpoint {
     private final SnapshotSlots snapshotSlots;
     private @Nullable ObservedEntries observedEntries;
     private final ClientHistory history;
+
+    /** Null unless this is the client of a router thread. */
+    private @Nullable CachedReads cachedReads;
 
     public ClusterClient(Environment env, Topology seed) {
         this(env, seed, 0);
@@ -66,13 +81,36 @@ public final class ClusterClient implements Endpoint {
         snapshotSlots = new SnapshotSlots(env.scheduler());
         topology = new TopologyCache(env, admin, seed);
         history = new ClientHistory(env, topology::requestRefresh);
-        RouteTable routes = new RouteTable(env, topology, admin);
-        LeaderCache leaders = new LeaderCache(topology, health);
+        routes = new RouteTable(env, topology, admin);
+        leaders = new LeaderCache(topology, health);
         paths = new ServerPaths(env);
         operations = new DataOperations(env.withNetwork(paths), routes, leaders, health, restoreToken);
         queries = new ShardQueries(env.withNetwork(paths), routes, leaders, health, restoreToken);
         scanCursors = new ScanCursors(env, topology, queries);
         rollbackCheck = new RollbackCheck(env, admin, topology, routes, operations::onRollback);
+    }
+
+    /** Makes this new client a member of a {@link ClientGroup}. It runs on the thread of {@code primary}. */
+    void joinGroup(ClusterClient primary, IntSupplier memberCount, BiConsumer<ChunkRange, RoutePage> pageListener) {
+        operations.joinGroup(primary.operations, memberCount);
+        routes.shareFetches(memberCount, pageListener);
+        scanCursors.shareCursors(primary.scanCursors);
+    }
+
+    void enableCachedReads(RouterThread thread, Scheduler logicScheduler, ReadPermit.Source permitSource) {
+        cachedReads = new CachedReads(env, thread, logicScheduler, permitSource, operations);
+    }
+
+    long getSession() {
+        return operations.getSession();
+    }
+
+    Int2LongMap copyAdoptedTimes() {
+        return operations.copyAdoptedTimes();
+    }
+
+    void installRoutePage(ChunkRange chunks, RoutePage page) {
+        routes.installSharedPage(chunks, page);
     }
 
     /** Returns the id of the history that has answered this client, or 0 before its first answer. A node's own client returns 0. */
@@ -148,7 +186,7 @@ public final class ClusterClient implements Endpoint {
             ByteString value,
             long timeoutMs,
             Consumer<DataResult> callback) {
-        return operations.execute(caller, kind, key, value, 0, timeoutMs, PendingOperation.NEVER_CANCELLED, callback);
+        return startOperation(caller, kind, key, value, 0, timeoutMs, callback);
     }
 
     /** As {@link #execute}, but the operation is cancelled from the moment at which {@code isCancelled} returns true. */
@@ -206,15 +244,29 @@ public final class ClusterClient implements Endpoint {
             long timeoutMs,
             Consumer<DataResult> callback) {
         int limitBytes = maxValueBytes < Transactions.getMaxResultBytes(kind) ? maxValueBytes : 0;
+        return startOperation(
+                Transactions.isRead(kind) ? defaultCaller : caller, kind, key, value, limitBytes, timeoutMs, callback);
+    }
+
+    private Cancellable startOperation(
+            Caller caller,
+            OperationKind kind,
+            ByteString key,
+            ByteString value,
+            int maxValueBytes,
+            long timeoutMs,
+            Consumer<DataResult> callback) {
+        if (cachedReads != null && kind == OperationKind.OPERATION_KIND_GET && key.size() <= Limits.MAX_KEY_BYTES) {
+            long position = Positions.hashKey(key);
+            int shard = routes.getOwner(position);
+            if (leaders.getLeader(shard) == env.nodeId() && cachedReads.shouldTryCache()) {
+                cachedReads.addRead(shard, new CachedReads.Read(key, position, maxValueBytes, timeoutMs, callback));
+                // A read has no effect that a cancellation could prevent.
+                return () -> {};
+            }
+        }
         return operations.execute(
-                Transactions.isRead(kind) ? defaultCaller : caller,
-                kind,
-                key,
-                value,
-                limitBytes,
-                timeoutMs,
-                PendingOperation.NEVER_CANCELLED,
-                callback);
+                caller, kind, key, value, maxValueBytes, timeoutMs, PendingOperation.NEVER_CANCELLED, callback);
     }
 
     /**

@@ -1,5 +1,7 @@
 package io.shardfence.routing;
 
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import java.util.function.IntSupplier;
 import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
 import io.shardfence.client.DataResult.Status;
@@ -99,13 +101,45 @@ final class DataOperations {
         this.session = env.random().nextLong();
     }
 
+    /** This client has no callers yet, so it may adopt the times of {@code primary} without a poll. */
+    void joinGroup(DataOperations primary, IntSupplier memberCount) {
+        admissionLimit.setClientCount(memberCount);
+        abandonedWrites.trackWrites();
+        primary.copyAdoptedTimes().forEach(batcher::setConfirmedTime);
+    }
+
+    AdmissionLimit getAdmissionLimit() {
+        return admissionLimit;
+    }
+
+    /** Sends a GET that has waited {@code elapsedMs} for the row cache in vain. */
+    void sendRead(CachedReads.Read read, long elapsedMs) {
+        var unused = execute(
+                new Caller(),
+                OperationKind.OPERATION_KIND_GET,
+                read.key(),
+                ByteString.EMPTY,
+                read.maxValueBytes(),
+                Math.max(1, read.timeoutMs() - elapsedMs),
+                PendingOperation.NEVER_CANCELLED,
+                read.callback());
+    }
+
+    long getSession() {
+        return session;
+    }
+
+    Int2LongMap copyAdoptedTimes() {
+        return batcher.copyConfirmedTimes();
+    }
+
     int getPendingCount() {
         return pending.size() + windows.getQueuedCount();
     }
 
     boolean admitsOperation(int callerOperationCount, int callerCount) {
         return callerOperationCount == 0
-                || (pendingBytes < MAX_PENDING_BYTES / 2
+                || (pendingBytes * admissionLimit.getClientCount() < MAX_PENDING_BYTES / 2
                         && admissionLimit.admitsOperation(callerOperationCount, callerCount, getPendingCount()));
     }
 

@@ -1,5 +1,7 @@
 package io.shardfence.routing;
 
+import java.util.function.BiConsumer;
+import java.util.function.IntSupplier;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.wire.AdminRequest;
@@ -38,6 +40,8 @@ final class RouteTable {
     private long mapVersion;
     private int fetchCount;
     private long nextRefetchMs = Long.MIN_VALUE;
+    private IntSupplier sharingTableCount = () -> 1;
+    private BiConsumer<ChunkRange, RoutePage> pageListener = (chunks, page) -> {};
 
     private static final class Page {
         final ChunkRange chunks;
@@ -65,6 +69,21 @@ final class RouteTable {
         this.env = env;
         this.topology = topology;
         this.admin = admin;
+    }
+
+    /** Passes each fetched page to {@code listener}. Together, {@code tableCount} such tables fetch as often as one. */
+    void shareFetches(IntSupplier tableCount, BiConsumer<ChunkRange, RoutePage> listener) {
+        sharingTableCount = tableCount;
+        pageListener = listener;
+    }
+
+    /** Installs a page that another table of this process has fetched. */
+    void installSharedPage(ChunkRange chunks, RoutePage fetched) {
+        followTopology();
+        observeChunkCount(fetched.getChunkCount());
+        if (fetched.getChunkCount() == space.chunkCount()) {
+            installPage(getPage(chunks.getStart()), fetched);
+        }
     }
 
     /** Returns the highest map version in any result or route page so far. */
@@ -152,11 +171,15 @@ final class RouteTable {
     }
 
     private int getChunk(long position) {
+        followTopology();
+        return space.getChunk(position);
+    }
+
+    private void followTopology() {
         Topology current = topology.getTopology();
         if (current.getVersion() != knownTopology.getVersion() || knownTopology.getChunkCount() == 0) {
             adoptTopology(current);
         }
-        return space.getChunk(position);
     }
 
     private void adoptTopology(Topology next) {
@@ -205,7 +228,7 @@ final class RouteTable {
             return;
         }
         if (refetch) {
-            nextRefetchMs = nowMs + REFETCH_INTERVAL_MS;
+            nextRefetchMs = nowMs + REFETCH_INTERVAL_MS * sharingTableCount.getAsInt();
         }
         fetchCount++;
         page.nextFetchMs = Long.MAX_VALUE;
@@ -218,6 +241,7 @@ final class RouteTable {
             page.nextFetchMs = env.scheduler().getNowMs() + URGENT_FETCH_INTERVAL_MS;
             if (reply.getRoutePage().getChunkCount() == chunkCount) {
                 installPage(page, reply.getRoutePage());
+                pageListener.accept(page.chunks, reply.getRoutePage());
             } else {
                 observeChunkCount(reply.getRoutePage().getChunkCount());
             }

@@ -1,5 +1,6 @@
 package io.shardfence.routing;
 
+import org.jspecify.annotations.Nullable;
 import com.google.protobuf.UnsafeByteOperations;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.Lane;
@@ -29,7 +30,25 @@ public final class ScanCursors {
     private final Environment env;
     private final TopologyCache topology;
     private final ShardQueries queries;
-    private final Long2ObjectLinkedOpenHashMap<RowCursor> cursors = new Long2ObjectLinkedOpenHashMap<>();
+    private Table table = new Table();
+
+    /** The threads of a router share it, because a scan may continue on any connection. */
+    private static final class Table {
+        private final Long2ObjectLinkedOpenHashMap<RowCursor> cursors = new Long2ObjectLinkedOpenHashMap<>();
+
+        /** Returns false if {@code handle} is in use. */
+        synchronized boolean addCursor(long handle, RowCursor cursor) {
+            boolean isNew = cursors.putIfAbsent(handle, cursor) == null;
+            if (cursors.size() > MAX_CURSOR_COUNT) {
+                cursors.removeFirst();
+            }
+            return isNew;
+        }
+
+        synchronized @Nullable RowCursor findCursor(long handle) {
+            return cursors.getAndMoveToLast(handle);
+        }
+    }
 
     ScanCursors(Environment env, TopologyCache topology, ShardQueries queries) {
         this.env = env;
@@ -37,27 +56,26 @@ public final class ScanCursors {
         this.queries = queries;
     }
 
+    void shareCursors(ScanCursors primary) {
+        table = primary.table;
+    }
+
     /** Returns a new handle. */
     public long saveCursor(RowCursor cursor) {
+        // A copy, because the key would keep its whole page in memory.
+        RowCursor copy = cursor.toBuilder()
+                .setKey(UnsafeByteOperations.unsafeWrap(cursor.getKey().toByteArray()))
+                .build();
         long handle;
         do {
             handle = getNodeBits(env.nodeId()) << RANDOM_BITS | env.random().nextLong(1L << RANDOM_BITS);
-        } while (cursors.containsKey(handle));
-        if (cursors.size() == MAX_CURSOR_COUNT) {
-            cursors.removeFirst();
-        }
-        // A copy, because the key would keep its whole page in memory.
-        cursors.put(
-                handle,
-                cursor.toBuilder()
-                        .setKey(UnsafeByteOperations.unsafeWrap(cursor.getKey().toByteArray()))
-                        .build());
+        } while (!table.addCursor(handle, copy));
         return handle;
     }
 
     /** The reply has the cursor as {@code next}, or the code SNAPSHOT_EXPIRED if its router no longer has it. */
     public void findCursor(long handle, long timeoutMs, Consumer<QueryResult> callback) {
-        Optional<NodeInfo> keeper = cursors.containsKey(handle)
+        Optional<NodeInfo> keeper = table.findCursor(handle) != null
                 ? Optional.empty()
                 : topology.getTopology().getNodesList().stream()
                         .filter(node ->
@@ -83,7 +101,7 @@ public final class ScanCursors {
 
     /** A cursor stays after its use, because a client may repeat a call whose reply it lost. */
     private ShardQueryReply.Builder createReply(long handle) {
-        RowCursor cursor = cursors.getAndMoveToLast(handle);
+        RowCursor cursor = table.findCursor(handle);
         return cursor == null
                 ? ShardQueryReply.newBuilder().setCode(ResultCode.RESULT_CODE_SNAPSHOT_EXPIRED)
                 : ShardQueryReply.newBuilder()

@@ -1,5 +1,6 @@
 package io.shardfence.server;
 
+import io.shardfence.routing.ClientGroup;
 import io.netty.channel.Channel;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.ConfigException;
@@ -71,6 +72,9 @@ public final class NodeProcess {
     private volatile @Nullable DamagedStoreFiles storeReplacement;
     private volatile @Nullable GroupSizeFile groupSizeFile;
     private volatile boolean hasStartedReplicas;
+
+    /** Null on a coordinator. It is confined to the event loop. */
+    private @Nullable ClientGroup routerClients;
     /** What SIGTERM or an exit runs. A node that is starting has nothing to hand over, and recovers as after a crash. */
     private volatile Runnable shutdownAction = () -> haltProcess(0);
 
@@ -228,8 +232,12 @@ public final class NodeProcess {
                     spec.getTopology(),
                     ShardRules.DEFAULT,
                     RaftOptions.DEFAULT);
+            ClientGroup clients = new ClientGroup(env, client, server::requestReadPermit);
+            routerClients = clients;
+            runtime.addEndpoint(clients);
             server.setTopologyListener(topology -> {
                 client.setTopology(topology);
+                clients.setTopology(topology);
                 groupSize.onTopology(topology);
             });
             Workers workers = workersFactory.apply(runtime);
@@ -300,22 +308,22 @@ public final class NodeProcess {
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for the listening socket to close.
-    private static Listener startRespServer(NodeContext context) {
+    private Listener startRespServer(NodeContext context) {
         ListenerSecurity security = context.security();
         Credentials credentials = context.clusterFile().getCredentials();
         if (security != null && credentials != null) {
             HandshakeWarmUp.startHandshake(security.respSslContext(), credentials);
         }
         RespServer server = context.runtime()
-                .callOnEventLoop(() -> new RespServer(
-                        context.runtime().getEventLoop(),
-                        context.runtime().getMemoryBudget(),
-                        context.runtime().getSocketBudget(),
+                .callOnEventLoop(() -> RespServer.create(
+                        context.runtime(),
                         context.client(),
                         Objects.requireNonNull(context.serverNode()).getRouterLatencies(),
+                        Objects.requireNonNull(routerClients),
+                        RespServer.getConfiguredThreadCount(),
                         security == null ? null : security.respPassword()));
         Channel serverChannel =
-                context.bind(context.node().respPort(), ListenerSecurity::respSslContext, server::acceptConnection);
+                context.bindDispatcher(context.node().respPort(), ListenerSecurity::respSslContext, server::dispatchConnection);
         RespServer.configureListener(serverChannel);
         return onDrained -> {
             serverChannel.close();

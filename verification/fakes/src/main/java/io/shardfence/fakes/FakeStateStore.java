@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link StateStore} on a {@link FakeDisk}. It throws where a caller breaks the interface's contract. */
 public final class FakeStateStore implements StateStore {
+    /** One of this many calls of {@link #readCached} is a miss. */
+    private static final int UNCACHED_KEY_INTERVAL = 8;
+
     private static final long CHECKPOINT_DELETION_DELAY_MS = 100;
     private static final int STORE_FILE_REFUSAL_ODDS = 32;
 
@@ -81,6 +84,15 @@ public final class FakeStateStore implements StateStore {
     }
 
     /** A read that misses the cache sees each key as of the call or as of the callback. */
+    @Override
+    public byte @Nullable [] readCached(byte[] key) {
+        if (!disk.getCorruptRanges().isEmpty() || process.getRandom().nextInt(UNCACHED_KEY_INTERVAL) == 0) {
+            return OMITTED_VALUE;
+        }
+        byte[] stored = image.get(key);
+        return stored == null ? null : applyReadFault(key, stored);
+    }
+
     @Override
     public void read(List<byte[]> keys, long maxBytes, Consumer<List<byte @Nullable []>> onValues) {
         disk.checkReadable(process);

@@ -54,6 +54,9 @@ public final class SeededRun {
     /** Without a race, one seed of this many splits its chunks. */
     private static final int SPLIT_SEED_INTERVAL = 2;
 
+    /** Without a race, one seed of this many also has operations on the servers' router threads. */
+    private static final int ROUTER_THREAD_SEED_INTERVAL = 4;
+
     private static final long COPY_OUTAGE_MS = 12_000;
     private static final long LIVENESS_OPERATION_INTERVAL_MS = 100;
 
@@ -62,6 +65,7 @@ public final class SeededRun {
     private final Simulation simulation;
     private final @Nullable SplitWorkload splits;
     private final boolean opensSnapshotWindows;
+    private final boolean usesRouterThreads;
     private boolean runsRepositoryJobs;
     private boolean killsImportCommand;
 
@@ -78,6 +82,7 @@ public final class SeededRun {
                 ? new SplitWorkload(shape.chunkCount(), maxChunkCount)
                 : null;
         runsRepositoryJobs = seed % REPOSITORY_JOB_SEED_INTERVAL == 2 && rules.equals(RuleSet.PRODUCTION);
+        usesRouterThreads = seed % ROUTER_THREAD_SEED_INTERVAL == 3 && rules.equals(RuleSet.PRODUCTION);
         opensSnapshotWindows = seed % SNAPSHOT_WINDOW_SEED_INTERVAL == 1 && rules.equals(RuleSet.PRODUCTION);
         simulation = new Simulation(
                 seed, shape, splits == null ? rules : splits, (int) Draws.drawLogUniform(random, 8, 100));
@@ -151,6 +156,9 @@ public final class SeededRun {
         }
         DataWorkload data = new DataWorkload(
                 cluster, simulation.getCommittedState(), simulation.getRecorder(), triggers, timeScale);
+        if (usesRouterThreads) {
+            data.addRouterOperations();
+        }
         OperatorWorkload operators = new OperatorWorkload(
                 cluster, simulation.getCommittedState(), simulation.getRecorder(), triggers, timeScale);
         if (seed % OVERLOAD_SEED_INTERVAL == OVERLOAD_SEED_INTERVAL - 1) {

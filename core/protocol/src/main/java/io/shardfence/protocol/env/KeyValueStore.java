@@ -31,6 +31,12 @@ public interface KeyValueStore extends StoreReader {
      */
     void read(List<byte[]> keys, long maxBytes, Consumer<List<byte @Nullable []>> onValues);
 
+    /**
+     * Returns the value that {@code key} has at some moment during the call, or {@link #OMITTED_VALUE} if that is not at hand in
+     * memory. Unlike the other methods it runs on any thread, and it never waits.
+     */
+    byte @Nullable [] readCached(byte[] key);
+
     /** Includes uncommitted writes. Until it is closed it keeps old versions on the disk, also outside {@code range}. */
     StoreSnapshot openSnapshot(KeyRange range);
 

@@ -75,6 +75,12 @@ final class Reporter {
         }
     }
 
+    void countRead(long position) {
+        if (hotChunks.takeSample()) {
+            hotChunks.recordSample(state.getSpace(), position);
+        }
+    }
+
     void onTick(long nowMs) {
         if (nowMs >= nextBroadcastMs || (nowMs - lastReportMs >= PROGRESS_INTERVAL_MS && hasMove())) {
             report.request();

@@ -1,5 +1,6 @@
 package io.shardfence.shard.node;
 
+import io.shardfence.protocol.env.ReadPermit;
 import io.shardfence.protocol.CoordinatorTokens;
 import io.shardfence.protocol.LatencyRecorder;
 import io.shardfence.protocol.NodeHistory;
@@ -268,6 +269,16 @@ public final class ServerNode implements Endpoint {
 
     public int getPendingOperationCount() {
         return server.replies().getPendingCount();
+    }
+
+    /** See {@link ReadPermit.Source#requestPermit}. */
+    public void requestReadPermit(int shardId, long[] positions, Consumer<ReadPermit> callback) {
+        ShardReplica shard = findServingShard(shardId);
+        if (shard == null) {
+            callback.accept(ReadPermit.REFUSED);
+        } else {
+            shard.requestReadPermit(positions, callback);
+        }
     }
 
     /** Notes that this start has replaced damaged stores, whose finding the restart would hide from {@link #getDamageCount}. */

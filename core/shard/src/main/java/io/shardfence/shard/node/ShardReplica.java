@@ -1,5 +1,7 @@
 package io.shardfence.shard.node;
 
+import io.shardfence.shard.request.ReadPermits;
+import io.shardfence.protocol.env.ReadPermit;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Recoveries;
 import io.shardfence.protocol.Topologies;
@@ -72,6 +74,7 @@ final class ShardReplica implements StateMachine {
     private final WriteActions writeActions;
     private final Proposals proposals;
     private final OperationHandler operations;
+    private final ReadPermits readPermits;
     private final OpenSnapshots snapshots;
     private final BackupCuts cuts;
     private final QueryHandler queries;
@@ -124,6 +127,7 @@ final class ShardReplica implements StateMachine {
         loadActions = new LoadActions(state);
         loadDriver = new LoadDriver(server, state, replica, proposals, receiver, operations::areWritesPaused);
         reporter = new Reporter(server, state, replica, senders::find, loadDriver::createReport);
+        readPermits = new ReadPermits(server, state, replica, reporter::countRead);
         measurer = new ChunkMeasurer(server, state, proposals);
         state.setDamageListener(this::markDamaged);
         state.updateChangeCaches(server.copyScheduler().getRecentChangesBudget());
@@ -161,6 +165,9 @@ final class ShardReplica implements StateMachine {
         preparation = null;
         ShardEntry entry = prepared.getEntry();
         Proposals.Listener listener = proposal != null ? proposal.listener() : Proposals.Listener.NONE;
+        if (!entry.hasWrites()) {
+            readPermits.revokePermits();
+        }
         appliedIndex = index;
         long leadershipId = replica.getAppliedLeadershipId();
         // An entry of data directory 5 has its term as its id, and other replicas have applied it without recording it.
@@ -248,6 +255,7 @@ final class ShardReplica implements StateMachine {
 
     @Override
     public void close() {
+        readPermits.close();
         resignLeadership();
         operations.close();
         queries.close();
@@ -304,6 +312,10 @@ final class ShardReplica implements StateMachine {
     void onOperation(PendingOperation pending) {
         reporter.countOperation(pending.operation());
         operations.handleOperation(pending);
+    }
+
+    void requestReadPermit(long[] positions, Consumer<ReadPermit> callback) {
+        readPermits.requestPermit(positions, callback);
     }
 
     void onBackupQuery(ShardQuery query, Consumer<ShardQueryReply.Builder> respond) {
@@ -384,6 +396,7 @@ final class ShardReplica implements StateMachine {
     void markDamaged(String cause) {
         if (!damaged) {
             damaged = true;
+            readPermits.close();
             LOG.error(
                     "shard={} stops serving here, because {}; {}",
                     state.getShard(),

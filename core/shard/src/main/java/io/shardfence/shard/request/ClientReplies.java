@@ -79,7 +79,7 @@ public final class ClientReplies {
             result.clearValue().clearChecksum().setCode(ResultCode.RESULT_CODE_NO_REPLY_SPACE);
         }
 
-        resultCounts[result.getCodeValue()]++;
+        countResult(result.getCode());
         if (result.getCode() == ResultCode.RESULT_CODE_OK || result.getCode() == ResultCode.RESULT_CODE_NO_MATCH) {
             latencies.recordOperation(!pending.isRead(), 1000 * (scheduler.getNowMs() - pending.arrivalMs()), false);
         }
@@ -113,6 +113,10 @@ public final class ClientReplies {
 
     public LatencyRecorder getLatencies() {
         return latencies;
+    }
+
+    void countResult(ResultCode code) {
+        resultCounts[code.getNumber()]++;
     }
 
     public int getPendingCount() {

@@ -283,6 +283,10 @@ public final class ShardState {
                 onValues);
     }
 
+    public CachedRowReader createCachedRowReader() {
+        return new CachedRowReader(store, getRowFormat());
+    }
+
     /** Returns the storage id of a row in an owned chunk, which changes whenever the chunk leaves and comes back. */
     public long getStorageId(RowAddress row) {
         return Objects.requireNonNull(ownership.findOwnedExtent(row.chunk())).storageId();

@@ -1,5 +1,6 @@
 package io.shardfence.server.node;
 
+import io.shardfence.transport.AcceptedChannel;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import io.shardfence.config.ClusterFile;
@@ -56,11 +57,20 @@ public record NodeContext(
     /** Listens on {@code port} of the node's address, with TLS if the cluster has credentials. It blocks. */
     public Channel bind(
             int port, Function<ListenerSecurity, SslContext> sslContextSelector, Consumer<Channel> initializer) {
-        return runtime.bind(node.listenHost(), port, channel -> {
+        return bindDispatcher(
+                port,
+                sslContextSelector,
+                accepted -> accepted.register(accepted.getListenerLoop(), initializer, () -> {}));
+    }
+
+    /** As {@link #bind}, but {@code dispatcher} chooses each connection's event loop. */
+    public Channel bindDispatcher(
+            int port, Function<ListenerSecurity, SslContext> sslContextSelector, Consumer<AcceptedChannel> dispatcher) {
+        Consumer<Channel> tlsInitializer = channel -> {
             if (security != null) {
                 channel.pipeline().addLast(sslContextSelector.apply(security).newHandler(channel.alloc()));
             }
-            initializer.accept(channel);
-        });
+        };
+        return runtime.bindDispatcher(node.listenHost(), port, tlsInitializer, dispatcher);
     }
 }

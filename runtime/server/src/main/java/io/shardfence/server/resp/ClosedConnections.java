@@ -1,5 +1,6 @@
 package io.shardfence.server.resp;
 
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -17,17 +18,19 @@ final class ClosedConnections {
     /** By the task that cancels each, in the order of their closes. */
     private final Map<Runnable, Long> heldBytes = new LinkedHashMap<>();
 
-    private long totalBytes;
+    /** Of all threads of the router. Each thread cancels only its own connections. */
+    private final AtomicLong totalBytes;
 
-    ClosedConnections(long budgetBytes) {
+    ClosedConnections(long budgetBytes, AtomicLong totalBytes) {
+        this.totalBytes = totalBytes;
         maxBytes = budgetBytes / BUDGET_SHARE_DIVISOR;
     }
 
     /** It may run {@code cancellation}, but never that of the only connection. */
     void setHeldBytes(Runnable cancellation, long byteCount) {
         Long previousBytes = heldBytes.put(cancellation, OVERHEAD_BYTES + byteCount);
-        totalBytes += OVERHEAD_BYTES + byteCount - (previousBytes == null ? 0 : previousBytes);
-        while (totalBytes > maxBytes && heldBytes.size() > 1) {
+        totalBytes.addAndGet(OVERHEAD_BYTES + byteCount - (previousBytes == null ? 0 : previousBytes));
+        while (totalBytes.get() > maxBytes && heldBytes.size() > 1) {
             Runnable oldest = heldBytes.keySet().iterator().next();
             removeConnection(oldest);
             oldest.run();
@@ -36,6 +39,6 @@ final class ClosedConnections {
 
     void removeConnection(Runnable cancellation) {
         Long byteCount = heldBytes.remove(cancellation);
-        totalBytes -= byteCount == null ? 0 : byteCount;
+        totalBytes.addAndGet(byteCount == null ? 0 : -byteCount);
     }
 }

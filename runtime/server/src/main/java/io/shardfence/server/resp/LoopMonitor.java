@@ -50,6 +50,11 @@ final class LoopMonitor {
         return tickCount < lagEndTickCount;
     }
 
+    /** Returns whether {@link #wasPaused} or {@link #hasLagged} holds, or will after the next tick. */
+    boolean hasRecentStall() {
+        return wasPaused() || hasLagged() || getNowNs() - lastTickNs >= TimeUnit.MILLISECONDS.toNanos(MIN_LAG_MS);
+    }
+
     /** Returns the sum of all pauses, including one that has just ended. */
     long getPausedNs() {
         return sumPausesUntil(getNowNs());

@@ -1,24 +1,29 @@
 package io.shardfence.server.resp;
 
+import io.shardfence.protocol.LatencyRecorder;
+import io.shardfence.transport.AcceptedChannel;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.util.concurrent.EventExecutor;
-import io.shardfence.protocol.LatencyRecorder;
 import io.shardfence.routing.Caller;
+import io.shardfence.routing.ClientGroup;
 import io.shardfence.routing.ClusterClient;
+import io.shardfence.transport.EventLoopRuntime;
 import io.shardfence.transport.MemoryBudget;
 import io.shardfence.transport.SocketBudget;
 import io.shardfence.transport.TurnQueue;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A server's router: speaks RESP as one standalone Redis server, on the node's event loop. */
+/**
+ * A server's router, which speaks RESP as one standalone Redis server. The logic thread accepts each connection, and serves it or
+ * hands it to one of the {@link RouterThreads}.
+ */
 public final class RespServer {
     static final int MAX_CONNECTION_COUNT = 10_000;
 
@@ -31,20 +36,26 @@ public final class RespServer {
     /** The same after AUTH: what an incomplete record holds. In total they may equal the memory budget. */
     private static final long TLS_CONNECTION_BYTES = 32 << 10;
 
+    private final EventExecutor executor;
+    private final RouterCounters counters = new RouterCounters();
+    private final long startNs = System.nanoTime();
     private final RouterContext router;
+    private final long maxRecentCount;
+    private final RouterLoop localLoop;
     private final long maxConnectionCount;
     private final SocketBudget sockets;
     private final @Nullable String password;
-    private final Set<RespConnection> connections = new LinkedHashSet<>();
-    /** The latest open connections. Each must have authenticated by the time that newer ones displace it. */
-    private final Set<RespConnection> recentConnections = new LinkedHashSet<>();
 
-    private long nextConnectionId = 1;
+    /** Null if the logic thread serves all connections. */
+    private @Nullable RouterThreads threads;
+
     private long acceptCount;
-    /** Prepared at the first of the consecutive polls that have accepted connections. Null after a poll without any. */
-    private @Nullable Consumer<Caller> backlogAbandonment;
 
-    private @Nullable Runnable onDrained;
+    /** Prepared at the first of the consecutive polls that have accepted connections. Null after a poll without any. */
+    private @Nullable BacklogAbandonment backlogAbandonment;
+
+    /** {@code handover} is null without router threads. */
+    private record BacklogAbandonment(Consumer<Caller> local, ClientGroup.@Nullable Handover handover) {}
 
     RespServer(
             EventExecutor executor,
@@ -53,16 +64,26 @@ public final class RespServer {
             Keyspace keyspace,
             Function<Channel, TcpState> tcpStateReader,
             @Nullable String password) {
-        this.router = new RouterContext(
+        this(executor, budget, sockets, keyspace, tcpStateReader, password, 0);
+    }
+
+    private RespServer(
+            EventExecutor executor,
+            MemoryBudget budget,
+            SocketBudget sockets,
+            Keyspace keyspace,
+            Function<Channel, TcpState> tcpStateReader,
+            @Nullable String password,
+            int threadCount) {
+        this.executor = executor;
+        this.router = createContext(
+                executor,
                 keyspace,
-                new ServerInfo(keyspace),
-                new Admission(keyspace),
-                new LoopMonitor(executor),
-                new TurnQueue(executor),
                 budget,
                 new MemoryBudget(executor, MAX_TRANSFER_BYTES, warning -> {}),
-                new ClosedConnections(budget.getLimitBytes()),
                 tcpStateReader);
+        this.maxRecentCount = budget.getLimitBytes() / UNAUTHENTICATED_CONNECTION_BYTES / (threadCount + 1);
+        this.localLoop = new RouterLoop(router, maxRecentCount);
         this.sockets = sockets;
         this.password = password;
         this.maxConnectionCount = password == null
@@ -73,15 +94,36 @@ public final class RespServer {
                 keyspace::pollServerTimes, 0, LoopMonitor.TICK_INTERVAL_MS, TimeUnit.MILLISECONDS);
     }
 
-    /** {@code password} is null if clients need neither TLS nor AUTH. */
-    public RespServer(
-            EventExecutor executor,
-            MemoryBudget budget,
-            SocketBudget sockets,
+    /**
+     * Call it on the logic thread.
+     *
+     * @param client the client of the logic thread, and the primary of {@code clients}
+     * @param threadCount the most router threads that it may start, or 0
+     * @param password null if clients need neither TLS nor AUTH
+     */
+    public static RespServer create(
+            EventLoopRuntime runtime,
             ClusterClient client,
             LatencyRecorder latencies,
+            ClientGroup clients,
+            int threadCount,
             @Nullable String password) {
-        this(executor, budget, sockets, Keyspace.create(client, latencies), TcpState::readState, password);
+        RespServer server = new RespServer(
+                runtime.getEventLoop(),
+                runtime.getMemoryBudget(),
+                runtime.getSocketBudget(),
+                Keyspace.create(client, latencies),
+                TcpState::readState,
+                password,
+                threadCount);
+        server.threads = threadCount == 0 ? null : new RouterThreads(runtime, clients, threadCount, (loop, memberClient) -> server.createLoop(loop, Keyspace.create(memberClient, latencies)));
+        return server;
+    }
+
+    /** Returns the system property {@code shardfence.resp.threadCount}, or else a count that suits the machine. */
+    public static int getConfiguredThreadCount() {
+        int defaultCount = RouterThreads.getDefaultCount(Runtime.getRuntime().availableProcessors());
+        return Math.max(0, Integer.getInteger("shardfence.resp.threadCount", defaultCount));
     }
 
     /** Sets the TCP options that the connections of {@code listener} need before they are accepted. */
@@ -89,45 +131,97 @@ public final class RespServer {
         LinkTimeout.enableKeepalive(listener);
     }
 
-    /** Serves {@code channel}, which must run on the client's event loop. */
-    public void acceptConnection(Channel channel) {
-        Consumer<Caller> abandonment = prepareBacklogAbandonment();
-        boolean isFull = connections.size() >= maxConnectionCount;
-        if (isFull || !sockets.admitClient(channel)) {
-            String limit = isFull ? String.valueOf(maxConnectionCount) : sockets.describeClientLimit();
-            ByteBuf output = channel.alloc().buffer();
-            new Reply.Line('-', "ERR max number of clients reached: " + limit).writeTo(output);
-            var unused = channel.writeAndFlush(output).addListener(ChannelFutureListener.CLOSE);
+    /** Serves a connection that the logic thread has just accepted. */
+    public void dispatchConnection(AcceptedChannel accepted) {
+        RouterThreads.Router target = threads == null ? null : threads.chooseRouter();
+        BacklogAbandonment abandonment = prepareBacklogAbandonment();
+        ClientGroup.Handover handover = abandonment.handover();
+        router.keyspace().refreshServerTimes();
+        // The connection may have waited in the listener's backlog during a stall that only this thread's monitor has seen.
+        if (target == null || handover == null || router.monitor().hasRecentStall()) {
+            accepted.register(
+                    accepted.getListenerLoop(), channel -> admitConnection(channel, localLoop, abandonment.local()), () -> {});
             return;
         }
-        RespConnection connection =
-                new RespConnection(channel, router, new Handshake(password, nextConnectionId++), abandonment);
-        connections.add(connection);
-        router.info().recordConnection(channel);
-        recentConnections.add(connection);
+        target.connectionCount().incrementAndGet();
+        target.member()
+                .runAfterAdoption(() -> accepted.register(
+                        target.eventLoop(),
+                        channel -> admitConnection(channel, target.loop(), handover.getAbandonment(target.member())),
+                        target.connectionCount()::decrementAndGet));
+    }
+
+    /** Serves {@code channel}, which runs on the logic thread. */
+    void acceptConnection(Channel channel) {
+        Consumer<Caller> abandonment = prepareBacklogAbandonment().local();
         router.keyspace().refreshServerTimes();
-        channel.pipeline().addLast(connection);
-        var unused = channel.closeFuture().addListener(closed -> {
-            connections.remove(connection);
-            recentConnections.remove(connection);
-            reportIfDrained();
-        });
-        if (recentConnections.size() > router.memoryBudget().getLimitBytes() / UNAUTHENTICATED_CONNECTION_BYTES) {
-            RespConnection oldest = recentConnections.iterator().next();
-            recentConnections.remove(oldest);
-            oldest.closeIfUnauthenticated();
+        admitConnection(channel, localLoop, abandonment);
+    }
+
+    /** Answers the commands that have started, closes every connection, and then runs {@code callback} on the logic thread. */
+    public void drainConnections(Runnable callback) {
+        List<RouterThreads.Router> routers = threads == null ? List.of() : threads.listRouters();
+        AtomicInteger remainingCount = new AtomicInteger(routers.size() + 1);
+        Runnable onLoopDrained = () -> {
+            if (remainingCount.decrementAndGet() == 0) {
+                callback.run();
+            }
+        };
+        localLoop.drainConnections(onLoopDrained);
+        for (RouterThreads.Router other : routers) {
+            other.member().runAfterAdoption(() -> other.loop().drainConnections(() -> executor.execute(onLoopDrained)));
         }
     }
 
-    /** Answers the commands that have started, closes every connection, and then runs {@code callback}. */
-    public void drainConnections(Runnable callback) {
-        onDrained = callback;
-        List.copyOf(connections).forEach(RespConnection::closeGracefully);
-        reportIfDrained();
+    /** Runs on the event loop of {@code channel} and {@code loop}. */
+    private void admitConnection(Channel channel, RouterLoop loop, Consumer<Caller> abandonment) {
+        if (!counters.tryAddConnection(maxConnectionCount)) {
+            refuseConnection(channel, String.valueOf(maxConnectionCount));
+        } else if (!sockets.admitClient(channel)) {
+            counters.connectedCount.decrementAndGet();
+            refuseConnection(channel, sockets.describeClientLimit());
+        } else {
+            var unused = channel.closeFuture().addListener(closed -> counters.connectedCount.decrementAndGet());
+            loop.addConnection(channel, new Handshake(password, counters.acceptedCount.incrementAndGet()), abandonment);
+        }
+    }
+
+    private static void refuseConnection(Channel channel, String limit) {
+        ByteBuf output = channel.alloc().buffer();
+        new Reply.Line('-', "ERR max number of clients reached: " + limit).writeTo(output);
+        var unused = channel.writeAndFlush(output).addListener(ChannelFutureListener.CLOSE);
+    }
+
+    private RouterLoop createLoop(EventExecutor loopExecutor, Keyspace keyspace) {
+        RouterContext context = createContext(
+                loopExecutor,
+                keyspace,
+                router.memoryBudget().createShare(loopExecutor),
+                router.transferBudget().createShare(loopExecutor),
+                router.tcpStateReader());
+        return new RouterLoop(context, maxRecentCount);
+    }
+
+    private RouterContext createContext(
+            EventExecutor loopExecutor,
+            Keyspace keyspace,
+            MemoryBudget memoryBudget,
+            MemoryBudget transferBudget,
+            Function<Channel, TcpState> tcpStateReader) {
+        return new RouterContext(
+                keyspace,
+                new ServerInfo(keyspace, counters, startNs),
+                new Admission(keyspace),
+                new LoopMonitor(loopExecutor),
+                new TurnQueue(loopExecutor),
+                memoryBudget,
+                transferBudget,
+                new ClosedConnections(memoryBudget.getLimitBytes(), counters.closedConnectionBytes),
+                tcpStateReader);
     }
 
     /** No poll shows the close of a connection that is still in the listener's backlog. */
-    private Consumer<Caller> prepareBacklogAbandonment() {
+    private BacklogAbandonment prepareBacklogAbandonment() {
         long acceptIndex = ++acceptCount;
         router.monitor().runAfterNextPoll(() -> {
             if (acceptCount == acceptIndex) {
@@ -135,16 +229,9 @@ public final class RespServer {
             }
         });
         if (backlogAbandonment == null) {
-            backlogAbandonment = router.keyspace().prepareAbandonment();
+            backlogAbandonment = new BacklogAbandonment(
+                    router.keyspace().prepareAbandonment(), threads == null ? null : threads.prepareHandover());
         }
         return backlogAbandonment;
-    }
-
-    private void reportIfDrained() {
-        Runnable callback = onDrained;
-        if (callback != null && connections.isEmpty()) {
-            onDrained = null;
-            callback.run();
-        }
     }
 }

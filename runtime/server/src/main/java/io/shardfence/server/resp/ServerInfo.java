@@ -1,6 +1,5 @@
 package io.shardfence.server.resp;
 
-import io.netty.channel.Channel;
 import io.shardfence.routing.QueryResult;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -25,27 +24,22 @@ final class ServerInfo {
     private static final long UNKNOWN_ROW_COUNT = -1;
 
     private final Keyspace keyspace;
-    private final long startNs = System.nanoTime();
-    private long commandCount;
-    private long acceptedCount;
-    private int connectedCount;
+    private final RouterCounters counters;
+    private final long startNs;
     private long rowCount = UNKNOWN_ROW_COUNT;
-    private long refreshNs = startNs - ROW_COUNT_MAX_AGE_NS;
+    private long refreshNs;
     /** Completes once the latest refresh of {@link #rowCount} has ended. */
     private CompletableFuture<?> refresh = CompletableFuture.completedFuture(null);
 
-    ServerInfo(Keyspace keyspace) {
+    ServerInfo(Keyspace keyspace, RouterCounters counters, long startNs) {
         this.keyspace = keyspace;
+        this.counters = counters;
+        this.startNs = startNs;
+        this.refreshNs = startNs - ROW_COUNT_MAX_AGE_NS;
     }
 
     void recordCommand() {
-        commandCount++;
-    }
-
-    void recordConnection(Channel channel) {
-        acceptedCount++;
-        connectedCount++;
-        var unused = channel.closeFuture().addListener(closed -> connectedCount--);
+        counters.commandCount.increment();
     }
 
     Execution createDbsize() {
@@ -113,7 +107,7 @@ final class ServerInfo {
                         "redis_mode:standalone",
                         "process_id:" + ProcessHandle.current().pid(),
                         "uptime_in_seconds:" + TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNs)));
-        sections.put("Clients", List.of("connected_clients:" + connectedCount, "blocked_clients:0"));
+        sections.put("Clients", List.of("connected_clients:" + counters.connectedCount.get(), "blocked_clients:0"));
         sections.put(
                 "Memory",
                 List.of(
@@ -124,8 +118,8 @@ final class ServerInfo {
         sections.put(
                 "Stats",
                 List.of(
-                        "total_connections_received:" + acceptedCount,
-                        "total_commands_processed:" + commandCount,
+                        "total_connections_received:" + counters.acceptedCount.get(),
+                        "total_commands_processed:" + counters.commandCount.sum(),
                         "expired_keys:0",
                         "evicted_keys:0"));
         sections.put("Replication", List.of("role:master", "connected_slaves:0"));

@@ -194,6 +194,12 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     }
 
     @Override
+    public byte @Nullable [] readCached(byte[] key) {
+        byte[] value = overlay.readCached(key);
+        return value == RowCache.MISS ? OMITTED_VALUE : value;
+    }
+
+    @Override
     public void read(List<byte[]> keys, long maxBytes, Consumer<List<byte @Nullable []>> onValues) {
         threads.checkRunning();
         keys.forEach(RocksStateStore::checkKey);

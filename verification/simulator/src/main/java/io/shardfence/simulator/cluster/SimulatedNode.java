@@ -1,5 +1,6 @@
 package io.shardfence.simulator.cluster;
 
+import java.util.function.Supplier;
 import io.shardfence.coordinator.CoordinatorNode;
 import io.shardfence.fakes.DiskFailureException;
 import io.shardfence.fakes.FakeDamagedStores;
@@ -43,6 +44,8 @@ public final class SimulatedNode {
     private FakeProcess process;
     private @Nullable CoordinatorNode coordinator;
     private @Nullable ServerNode server;
+    private @Nullable Supplier<SimulatedRouter> routerFactory;
+    private @Nullable SimulatedRouter router;
     private @Nullable BackupWorkers backupWorkers;
     private @Nullable FakeStateStore stateStore;
     private long wallClockOffsetUs;
@@ -183,6 +186,14 @@ public final class SimulatedNode {
         return Objects.requireNonNull(server, () -> this + " has never run a server");
     }
 
+    /** Returns the router of the running server. It is created on demand, because most runs have only external clients. */
+    public SimulatedRouter getRouter() {
+        if (router == null) {
+            router = Objects.requireNonNull(routerFactory, () -> this + " has never run a server").get();
+        }
+        return router;
+    }
+
     public boolean isParked() {
         return (server != null ? server.getMarkerKeeper() : getCoordinator().getMarkerKeeper()).isParked();
     }
@@ -305,6 +316,8 @@ public final class SimulatedNode {
                     rules.createShardRules(cluster.getShape()),
                     options);
             port.addEndpoint(server);
+            router = null;
+            routerFactory = () -> new SimulatedRouter(cluster.getScheduler(), env, port, getServer());
             if (backupWorkers != null) {
                 server.setBackupWorkers(backupWorkers);
             }

@@ -1,5 +1,6 @@
 package io.shardfence.simulator.workload;
 
+import io.shardfence.simulator.cluster.SimulatedNode;
 import io.shardfence.checker.OperationType;
 import io.shardfence.simulator.cluster.Draws;
 import io.shardfence.simulator.cluster.SimulatedClient;
@@ -17,6 +18,7 @@ public final class DataWorkload {
     private static final double SCAN_PROBABILITY = 0.02;
     private static final double TRANSACTION_PROBABILITY = 0.25;
     private static final double TAG_PROBABILITY = 0.5;
+    private static final double ROUTER_WRITE_PROBABILITY = 0.2;
     private static final double RESTART_PROBABILITY = 0.005;
     private static final List<OperationType> REGISTER_TYPES =
             List.of(OperationType.SET, OperationType.SET, OperationType.GET);
@@ -41,6 +43,7 @@ public final class DataWorkload {
     private final TagWorkload tags;
     private long meanIntervalUs;
     private boolean stopped;
+    private boolean usesRouterThreads;
 
     public DataWorkload(
             SimulatedCluster cluster,
@@ -67,6 +70,11 @@ public final class DataWorkload {
 
     public void setMeanIntervalMs(long intervalMs) {
         meanIntervalUs = intervalMs * 1000;
+    }
+
+    /** Adds, to each later operation, a GET or a SET of its key on a router thread of each of two servers. */
+    public void addRouterOperations() {
+        usesRouterThreads = true;
     }
 
     /** Starts no further operation. Those in flight go on. */
@@ -97,7 +105,27 @@ public final class DataWorkload {
         }
     }
 
+    private void startRouterOperation(int key) {
+        List<SimulatedNode> servers = cluster.getMembers().stream()
+                .filter(node -> !node.isCoordinator() && node.isRunning())
+                .toList();
+        if (servers.isEmpty()) {
+            return;
+        }
+        SimulatedClient client = Draws.pickOne(
+                        random, Draws.pickOne(random, servers).getRouter().getThreads())
+                .client();
+        if (client.client().getPendingCount() < MAX_PENDING_OPERATIONS) {
+            boolean isWrite = key % 2 == 1 && key != resendingKey && Draws.drawChance(random, ROUTER_WRITE_PROBABILITY);
+            recorder.executeOperation(client, isWrite ? OperationType.SET : OperationType.GET, key, 1_800, result -> {});
+        }
+    }
+
     private void startOperation(int key) {
+        if (usesRouterThreads) {
+            startRouterOperation(key);
+            startRouterOperation(key);
+        }
         int index = random.nextInt(clients.size());
         if (Draws.drawChance(random, RESTART_PROBABILITY)) {
             clients.get(index).process().crash();

@@ -27,6 +27,10 @@ public final class Overlay {
 
     private final ArrayDeque<Ingestion> ingestions = new ArrayDeque<>();
     private final RowCache cache;
+
+    /** A copy of {@link #ingestions} for other threads. */
+    private volatile List<Ingestion> publishedIngestions = List.of();
+
     private long nextIndex;
     private int handedOverWriteCount;
     private long committedByteCount;
@@ -55,6 +59,7 @@ public final class Overlay {
         Ingestion ingestion = new Ingestion(nextIndex, path, failureRecord, rangeReader);
         addWrite(ingestion, 0);
         ingestions.add(ingestion);
+        publishedIngestions = List.copyOf(ingestions);
         return ingestion;
     }
 
@@ -121,6 +126,17 @@ public final class Overlay {
                         .toList());
     }
 
+    /** As {@link RowCache#peekValue}, and like it for any thread. Other writes have invalidated their keys already. */
+    public byte @Nullable [] readCached(byte[] key) {
+        List<Ingestion> pendingIngestions = publishedIngestions;
+        for (int index = 0; index < pendingIngestions.size(); index++) {
+            if (pendingIngestions.get(index).mayChange(key)) {
+                return RowCache.MISS;
+            }
+        }
+        return cache.peekValue(key);
+    }
+
     /** Visits all writes, oldest first. */
     public void forEachWrite(Consumer<Write> visitor) {
         removeWrittenBatches();
@@ -158,6 +174,7 @@ public final class Overlay {
             while (!ingestions.isEmpty() && ingestions.element().index() < batch.endIndex) {
                 // Its range is known only now. Until now KeyLookup.isCacheable has kept its keys from the cache.
                 ingestions.remove().listChangedRanges().forEach(cache::invalidateRange);
+                publishedIngestions = List.copyOf(ingestions);
             }
         }
     }

@@ -1,5 +1,7 @@
 package io.shardfence.storage.rocks.overlay;
 
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.NavigableMap;
 import io.shardfence.protocol.env.KeyRange;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,7 +13,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Maps disjoint key ranges to values. */
 public final class RangeMap<V> {
-    private final TreeMap<byte[], Entry<V>> entries = new TreeMap<>(Arrays::compareUnsigned);
+    private final NavigableMap<byte[], Entry<V>> entries;
+
+    public RangeMap() {
+        this(new TreeMap<>(Arrays::compareUnsigned));
+    }
+
+    private RangeMap(NavigableMap<byte[], Entry<V>> entries) {
+        this.entries = entries;
+    }
+
+    /** Returns a map whose {@link #findEntry} may run beside a change. Such a call ends normally, but its result may be wrong. */
+    public static <V> RangeMap<V> createConcurrent() {
+        return new RangeMap<>(new ConcurrentSkipListMap<>(Arrays::compareUnsigned));
+    }
 
     /** Replaces whatever {@code range} overlaps. */
     public void put(KeyRange range, V value) {

@@ -1,20 +1,25 @@
 package io.shardfence.storage.rocks.overlay;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import io.shardfence.protocol.env.KeyRange;
 import java.nio.ByteBuffer;
-import java.nio.LongBuffer;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 import net.openhft.hashing.LongHashFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The recently read keys and their values, outside the heap. Only the logic thread uses it, and {@link Overlay} reports every
+ * The recently read keys and their values, outside the heap. Only the logic thread changes it, and {@link Overlay} reports every
  * change to it. See journal/decisions/row-cache.md.
  *
  * <p>Records are appended to a ring, whose positions only grow. So the oldest are evicted by being overwritten, and a record
  * is invalid if its position precedes the last change of a range that has its key. A record that is read shortly before its
  * eviction from the ring or the index is appended again. The index is a table of buckets of one cache line each.
+ *
+ * <p>Other threads read without a lock. They copy a record, and then check that it has not been overwritten or invalidated. So each
+ * change publishes the fields that they check before it changes anything else.
  */
 public final class RowCache {
     /** What {@link #getValue} returns for a key that is not cached. */
@@ -34,16 +39,16 @@ public final class RowCache {
     private static final long TAG_MASK = (1 << TAG_BITS) - 1;
     private static final int STRIPE_COUNT = 1 << 14;
 
-    // A record is a checksum of the rest, the key's length, the value's length or ABSENT_LENGTH, the key and the value.
+    // A record is a checksum of the key and the value, the key's length, the value's length or ABSENT_LENGTH, the key and the value.
     private static final int KEY_LENGTH_OFFSET = 4;
     private static final int VALUE_LENGTH_OFFSET = 8;
     private static final int HEADER_BYTES = 12;
     private static final int ABSENT_LENGTH = -1;
 
+    private static final VarHandle INDEX_ENTRIES =
+            MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.nativeOrder());
+
     private final LongHashFunction hashFunction;
-    private final CRC32C checksum = new CRC32C();
-    private final byte[] record = new byte[MAX_RECORD_BYTES];
-    private final ByteBuffer recordView = ByteBuffer.wrap(record);
     /** Each is allocated when the ring first reaches it. */
     private final ByteBuffer[] pages;
 
@@ -53,14 +58,23 @@ public final class RowCache {
     private final long[] stripeChangeCounts = new long[STRIPE_COUNT];
 
     /** Each entry is a record's position and a part of its key's hash, or 0. Empty until the first record. */
-    private LongBuffer index = LongBuffer.allocate(0);
+    private volatile ByteBuffer index = ByteBuffer.allocate(0);
     /** The end of the ring when each range last changed. */
-    private RangeMap<Long> changedRanges = new RangeMap<>();
+    private volatile RangeMap<Long> changedRanges = RangeMap.createConcurrent();
 
-    private long endPosition = RECORD_ALIGNMENT_BYTES;
-    private long minValidPosition = endPosition;
+    /** No record from this position on is in a changed range. */
+    private volatile long lastRangeChangePosition;
+
+    /** Odd while {@link #changedRanges} changes. */
+    private volatile long rangesVersion;
+
+    private volatile long endPosition = RECORD_ALIGNMENT_BYTES;
+    private volatile long minValidPosition = RECORD_ALIGNMENT_BYTES;
     private long changeCount;
     private long rangeChangeCount;
+
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    private record Hit(int entryIndex, long position, byte @Nullable [] value) {}
 
     /** It takes at most {@code capacityBytes}, but at least two pages. */
     public RowCache(long capacityBytes, long hashSeed) {
@@ -74,25 +88,28 @@ public final class RowCache {
     /** Returns {@link #MISS}, or the value, which is null for an absent key. */
     public byte @Nullable [] getValue(byte[] key) {
         long hash = hashFunction.hashBytes(key);
-        int entryIndex = findEntry(key, hash);
-        if (entryIndex < 0) {
+        Hit hit = findRecord(key, hash);
+        if (hit == null) {
             return MISS;
-        }
-        long position = getPosition(index.get(entryIndex));
-        RangeMap.Entry<Long> change = changedRanges.findEntry(key);
-        if (change != null && position < change.value()) {
-            index.put(entryIndex, 0);
+        } else if (isInChangedRange(key, hit.position())) {
+            setEntry(hit.entryIndex(), 0);
             return MISS;
+        } else if (isNearEviction(hit, hash)) {
+            setEntry(hit.entryIndex(), appendRecord(key, hash, hit.value()));
         }
-        int valueOffset = HEADER_BYTES + key.length;
-        int valueLength = recordView.getInt(VALUE_LENGTH_OFFSET);
-        byte[] value = valueLength == ABSENT_LENGTH
-                ? null
-                : Arrays.copyOfRange(record, valueOffset, valueOffset + valueLength);
-        if (endPosition - position > ringBytes / 4 * 3 || findOldestEntry(hash) == entryIndex) {
-            index.put(entryIndex, appendRecord(key, hash, value));
-        }
-        return value;
+        return hit.value();
+    }
+
+    /** As {@link #getValue}, on any thread. A record that is due to be appended again is a miss, so that {@link #getValue} gets it next. */
+    public byte @Nullable [] peekValue(byte[] key) {
+        long hash = hashFunction.hashBytes(key);
+        Hit hit = findRecord(key, hash);
+        return hit == null
+                        || isInChangedRange(key, hit.position())
+                        || isNearEviction(hit, hash)
+                        || hit.position() < minValidPosition
+                ? MISS
+                : hit.value();
     }
 
     /** Returns what {@link #addValue} needs for a read that begins now. */
@@ -107,11 +124,10 @@ public final class RowCache {
             return;
         }
         if (index.capacity() == 0) {
-            index = ByteBuffer.allocateDirect(bucketCount * BUCKET_SIZE * Long.BYTES)
-                    .asLongBuffer();
+            index = ByteBuffer.allocateDirect(bucketCount * BUCKET_SIZE * Long.BYTES);
         }
-        int entryIndex = findEntry(key, hash);
-        index.put(entryIndex >= 0 ? entryIndex : findOldestEntry(hash), appendRecord(key, hash, value));
+        Hit hit = findRecord(key, hash);
+        setEntry(hit != null ? hit.entryIndex() : findOldestEntry(hash), appendRecord(key, hash, value));
     }
 
     /** It reads no record, so that a write costs one cache line. A key that shares the bucket and the tag is evicted too. */
@@ -121,8 +137,8 @@ public final class RowCache {
         if (minValidPosition < endPosition) {
             int firstIndex = getFirstEntryIndex(hash);
             for (int entryIndex = firstIndex; entryIndex < firstIndex + BUCKET_SIZE; entryIndex++) {
-                if ((index.get(entryIndex) & TAG_MASK) == (hash & TAG_MASK)) {
-                    index.put(entryIndex, 0);
+                if ((getEntry(entryIndex) & TAG_MASK) == (hash & TAG_MASK)) {
+                    setEntry(entryIndex, 0);
                 }
             }
         }
@@ -130,85 +146,132 @@ public final class RowCache {
 
     void invalidateRange(KeyRange range) {
         rangeChangeCount = ++changeCount;
+        long version = rangesVersion;
+        rangesVersion = version + 1;
+        lastRangeChangePosition = endPosition;
         if (changedRanges.size() >= MAX_CHANGED_RANGE_COUNT) {
-            changedRanges = new RangeMap<>();
             minValidPosition = endPosition;
+            changedRanges = RangeMap.createConcurrent();
         } else if (minValidPosition < endPosition) {
             changedRanges.put(range, endPosition);
         }
+        rangesVersion = version + 2;
     }
 
-    /** Returns the index of the entry of {@code key}, whose record is then in {@link #record}, or -1. */
-    private int findEntry(byte[] key, long hash) {
-        if (minValidPosition == endPosition) {
-            return -1;
+    /** It may also return true while another thread changes a range. */
+    private boolean isInChangedRange(byte[] key, long position) {
+        if (position >= lastRangeChangePosition) {
+            return false;
+        }
+        long version = rangesVersion;
+        RangeMap.Entry<Long> change = changedRanges.findEntry(key);
+        VarHandle.acquireFence();
+        return (change != null && position < change.value()) || version % 2 != 0 || version != rangesVersion;
+    }
+
+    private boolean isNearEviction(Hit hit, long hash) {
+        return endPosition - hit.position() > ringBytes / 4 * 3 || findOldestEntry(hash) == hit.entryIndex();
+    }
+
+    private @Nullable Hit findRecord(byte[] key, long hash) {
+        if (index.capacity() == 0) {
+            return null;
         }
         int firstIndex = getFirstEntryIndex(hash);
         for (int entryIndex = firstIndex; entryIndex < firstIndex + BUCKET_SIZE; entryIndex++) {
-            long entry = index.get(entryIndex);
-            if ((entry & TAG_MASK) != (hash & TAG_MASK) || getPosition(entry) < minValidPosition) {
-                continue;
-            }
-            if (!loadRecord(getPosition(entry))) {
-                index.put(entryIndex, 0);
-            } else if (Arrays.equals(
-                    record, HEADER_BYTES, HEADER_BYTES + recordView.getInt(KEY_LENGTH_OFFSET), key, 0, key.length)) {
-                return entryIndex;
+            long entry = getEntry(entryIndex);
+            long position = getPosition(entry);
+            if ((entry & TAG_MASK) == (hash & TAG_MASK) && position >= minValidPosition) {
+                byte[] value = loadValue(position, key);
+                if (value != MISS) {
+                    return new Hit(entryIndex, position, value);
+                }
             }
         }
-        return -1;
+        return null;
     }
 
     private int findOldestEntry(long hash) {
         int firstIndex = getFirstEntryIndex(hash);
         int oldestIndex = firstIndex;
-        for (int entryIndex = firstIndex + 1; entryIndex < firstIndex + BUCKET_SIZE; entryIndex++) {
-            oldestIndex =
-                    Long.compareUnsigned(index.get(entryIndex), index.get(oldestIndex)) < 0 ? entryIndex : oldestIndex;
+        long oldestEntry = getEntry(firstIndex);
+        for (int entryIndex = firstIndex + 1; entryIndex < firstIndex + BUCKET_SIZE && oldestEntry != 0; entryIndex++) {
+            long entry = getEntry(entryIndex);
+            if (Long.compareUnsigned(entry, oldestEntry) < 0) {
+                oldestIndex = entryIndex;
+                oldestEntry = entry;
+            }
         }
         return oldestIndex;
     }
 
-    /** Returns false if the record has changed in memory. Replicas apply entries to these values, so they must not differ. */
-    private boolean loadRecord(long position) {
+    /**
+     * Returns {@link #MISS} if the record has another key, or has changed in memory. Replicas apply entries to these values, so they
+     * must not differ.
+     */
+    private byte @Nullable [] loadValue(long position, byte[] key) {
         ByteBuffer page = pages[getPageIndex(position)];
         int offset = (int) (position % PAGE_BYTES);
-        int keyLength = page.getInt(offset + KEY_LENGTH_OFFSET);
-        long byteCount = (long) HEADER_BYTES + keyLength + Math.max(0, page.getInt(offset + VALUE_LENGTH_OFFSET));
-        if (keyLength < 0 || byteCount > Math.min(MAX_RECORD_BYTES, PAGE_BYTES - offset)) {
-            return false;
+        int valueLength = page.getInt(offset + VALUE_LENGTH_OFFSET);
+        long byteCount = (long) HEADER_BYTES + key.length + Math.max(0, valueLength);
+        if (page.getInt(offset + KEY_LENGTH_OFFSET) != key.length
+                || valueLength < ABSENT_LENGTH
+                || byteCount > Math.min(MAX_RECORD_BYTES, PAGE_BYTES - offset)) {
+            return MISS;
         }
-        page.get(offset, record, 0, (int) byteCount);
-        return recordView.getInt(0) == computeChecksum((int) byteCount);
+        byte[] storedKey = new byte[key.length];
+        page.get(offset + HEADER_BYTES, storedKey);
+        byte[] value = valueLength == ABSENT_LENGTH ? null : new byte[valueLength];
+        if (value != null) {
+            page.get(offset + HEADER_BYTES + key.length, value);
+        }
+        int checksum = page.getInt(offset);
+        VarHandle.acquireFence();
+        return Arrays.equals(storedKey, key) && checksum == computeChecksum(key, value) ? value : MISS;
     }
 
     /** Returns the record's index entry. */
     private long appendRecord(byte[] key, long hash, byte @Nullable [] value) {
-        recordView.putInt(KEY_LENGTH_OFFSET, key.length).put(HEADER_BYTES, key);
-        recordView.putInt(VALUE_LENGTH_OFFSET, value == null ? ABSENT_LENGTH : value.length);
-        int byteCount = HEADER_BYTES + key.length;
-        if (value != null) {
-            recordView.put(byteCount, value);
-            byteCount += value.length;
-        }
-        recordView.putInt(0, computeChecksum(byteCount));
+        int byteCount = HEADER_BYTES + key.length + (value == null ? 0 : value.length);
         long remainingBytes = PAGE_BYTES - endPosition % PAGE_BYTES;
         long position = byteCount > remainingBytes ? endPosition + remainingBytes : endPosition;
+        long newEndPosition =
+                (position + byteCount + RECORD_ALIGNMENT_BYTES - 1) / RECORD_ALIGNMENT_BYTES * RECORD_ALIGNMENT_BYTES;
+        endPosition = newEndPosition;
+        minValidPosition = Math.max(minValidPosition, newEndPosition - ringBytes);
+        VarHandle.storeStoreFence();
+
         int pageIndex = getPageIndex(position);
         if (pages[pageIndex] == null) {
             pages[pageIndex] = ByteBuffer.allocateDirect(PAGE_BYTES);
         }
-        pages[pageIndex].put((int) (position % PAGE_BYTES), record, 0, byteCount);
-        endPosition =
-                (position + byteCount + RECORD_ALIGNMENT_BYTES - 1) / RECORD_ALIGNMENT_BYTES * RECORD_ALIGNMENT_BYTES;
-        minValidPosition = Math.max(minValidPosition, endPosition - ringBytes);
+        int offset = (int) (position % PAGE_BYTES);
+        ByteBuffer page = pages[pageIndex]
+                .putInt(offset, computeChecksum(key, value))
+                .putInt(offset + KEY_LENGTH_OFFSET, key.length)
+                .putInt(offset + VALUE_LENGTH_OFFSET, value == null ? ABSENT_LENGTH : value.length)
+                .put(offset + HEADER_BYTES, key);
+        if (value != null) {
+            page.put(offset + HEADER_BYTES + key.length, value);
+        }
         return (position / RECORD_ALIGNMENT_BYTES) << TAG_BITS | (hash & TAG_MASK);
     }
 
-    private int computeChecksum(int byteCount) {
-        checksum.reset();
-        checksum.update(record, KEY_LENGTH_OFFSET, byteCount - KEY_LENGTH_OFFSET);
-        return (int) checksum.getValue();
+    private static int computeChecksum(byte[] key, byte @Nullable [] value) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(key);
+        if (value != null) {
+            checksum.update(value);
+        }
+        return (int) checksum.getValue() ^ (value == null ? ABSENT_LENGTH : value.length);
+    }
+
+    private long getEntry(int entryIndex) {
+        return (long) INDEX_ENTRIES.getAcquire(index, entryIndex * Long.BYTES);
+    }
+
+    private void setEntry(int entryIndex, long entry) {
+        INDEX_ENTRIES.setRelease(index, entryIndex * Long.BYTES, entry);
     }
 
     private int getFirstEntryIndex(long hash) {

@@ -1,5 +1,10 @@
 package io.shardfence.storage.rocks.overlay;
 
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.CompletableFuture;
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.protocol.env.KeyRange;
@@ -67,6 +72,59 @@ class RowCacheTest {
             }
         }
         assertThat(hitCount).isGreaterThan(1_000);
+    }
+
+    /** A value begins with its row's version. The ring wraps hundreds of times. */
+    @Test
+    void otherThreadsPeekNoTornOrInvalidatedValue() {
+        int rowCount = 300;
+        cache = new RowCache(0, 1);
+        AtomicIntegerArray versions = new AtomicIntegerArray(rowCount);
+        AtomicBoolean isFinished = new AtomicBoolean();
+        LongAdder hitCount = new LongAdder();
+        List<CompletableFuture<Void>> readers = IntStream.range(0, 2)
+                .mapToObj(seed -> CompletableFuture.runAsync(
+                        () -> {
+                            Random random = new Random(seed);
+                            while (!isFinished.get()) {
+                                int row = random.nextInt(rowCount);
+                                int minVersion = versions.get(row);
+                                byte[] value = cache.peekValue(createKey(row));
+                                if (value != RowCache.MISS) {
+                                    int version = ByteBuffer.wrap(value).getInt();
+                                    assertThat(version).isGreaterThanOrEqualTo(minVersion);
+                                    assertThat(value).isEqualTo(createValue(row, version));
+                                    hitCount.increment();
+                                }
+                            }
+                        },
+                        task -> new Thread(task).start()))
+                .toList();
+
+        Random random = new Random(2);
+        for (int step = 0;
+                (step < 300_000 || hitCount.sum() < 10_000) && readers.stream().noneMatch(CompletableFuture::isDone);
+                step++) {
+            int row = random.nextInt(rowCount);
+            int action = random.nextInt(4);
+            if (action == 0) {
+                cache.invalidateKey(createKey(row));
+                versions.incrementAndGet(row);
+            } else if (action == 1) {
+                cache.invalidateRange(new KeyRange(createKey(row), createKey(row + 1)));
+                versions.incrementAndGet(row);
+            } else {
+                cache.addValue(createKey(row), createValue(row, versions.get(row)), cache.getChangeCount());
+            }
+        }
+        isFinished.set(true);
+        readers.forEach(CompletableFuture::join);
+    }
+
+    private static byte[] createValue(int row, int version) {
+        byte[] value = new byte[Integer.BYTES + 10 * row];
+        Arrays.fill(value, (byte) (row + version));
+        return ByteBuffer.wrap(value).putInt(version).array();
     }
 
     @ParameterizedTest
