@@ -1,6 +1,5 @@
 package io.shardfence.transport;
 
-import java.util.concurrent.CopyOnWriteArrayList;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -20,6 +19,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -162,7 +162,8 @@ public final class EventLoopRuntime implements Executor, AutoCloseable {
 
     /** Opens a listening socket whose connections run on the event loop. It blocks, so call it from another thread. */
     public Channel bind(String host, int port, Consumer<Channel> initializer) {
-        return bindDispatcher(host, port, channel -> {}, accepted -> accepted.register(eventLoop, initializer, () -> {}));
+        return bindDispatcher(
+                host, port, channel -> {}, accepted -> accepted.register(eventLoop, initializer, () -> {}));
     }
 
     /**

@@ -1,13 +1,13 @@
 package io.shardfence.transport;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.CopyOnWriteArrayList;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -144,8 +144,9 @@ public final class MemoryBudget {
     private void wakeFirstWaiter() {
         if (ledger.hasWaiters) {
             synchronized (ledger) {
-                Account first =
-                        ledger.waiters.isEmpty() ? null : ledger.waiters.iterator().next();
+                Account first = ledger.waiters.isEmpty()
+                        ? null
+                        : ledger.waiters.iterator().next();
                 if (first != null && canGrant(first, first.requestedBytes)) {
                     first.wakeConnection();
                 }

@@ -1,13 +1,13 @@
 package io.shardfence.transport;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.security.SecureRandom;
-import java.util.SplittableRandom;
-import java.util.random.RandomGenerator;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.AbstractEventExecutor;
 import io.shardfence.protocol.env.RouterThread;
 import io.shardfence.protocol.env.Scheduler;
+import java.security.SecureRandom;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
 
 /** The production {@link RouterThread}. An exception from one of its tasks is an invariant failure, as on the logic thread. */
 public final class RouterEventLoop implements RouterThread {

@@ -1,17 +1,17 @@
 package io.shardfence.transport;
 
-import java.util.stream.Stream;
-import java.util.concurrent.CountDownLatch;
-import io.netty.util.concurrent.DefaultEventExecutor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.util.concurrent.DefaultEventExecutor;
 import io.shardfence.transport.MemoryBudget.Account;
 import io.shardfence.transport.MemoryBudget.ClientWait;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

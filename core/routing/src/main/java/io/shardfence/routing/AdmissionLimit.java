@@ -1,6 +1,7 @@
 package io.shardfence.routing;
 
 import java.util.function.IntSupplier;
+
 /**
  * Tells callers that can wait, such as a router's connections, when to hold further operations back. It keeps the first
  * attempts that are queued or in flight to what the servers answer in {@link #INTERVAL_MS}, so none times out or is shed.
@@ -58,7 +59,8 @@ final class AdmissionLimit {
 
     /** Below its equal share a caller is always admitted, so that no other caller starves it. */
     boolean admitsOperation(int callerOperationCount, int callerCount, int pendingCount) {
-        int limit = Math.min(MAX_LIMIT / getClientCount(), Math.max(MIN_LIMIT, Math.max(previousEndedCount, endedCount)));
+        int limit =
+                Math.min(MAX_LIMIT / getClientCount(), Math.max(MIN_LIMIT, Math.max(previousEndedCount, endedCount)));
         return (long) callerOperationCount * callerCount < limit
                 || (firstAttemptCount < limit && pendingCount < 2 * MAX_LIMIT);
     }

@@ -1,12 +1,12 @@
 package io.shardfence.routing;
 
-import io.shardfence.protocol.env.ReadPermit;
 import io.shardfence.protocol.DataRelays;
 import io.shardfence.protocol.env.DeferredTask;
 import io.shardfence.protocol.env.Endpoint;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.Network;
+import io.shardfence.protocol.env.ReadPermit;
 import io.shardfence.protocol.env.RouterThread;
 import io.shardfence.protocol.wire.ChunkRange;
 import io.shardfence.protocol.wire.DataReply;
@@ -16,8 +16,8 @@ import io.shardfence.protocol.wire.Result;
 import io.shardfence.protocol.wire.RoutePage;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.protocol.wire.WriteId;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -173,11 +173,7 @@ public final class ClientGroup implements Endpoint {
             this.index = index;
             this.thread = thread;
             Environment memberEnv = new Environment(
-                    env.nodeId(),
-                    thread.getScheduler(),
-                    new MemberNetwork(thread),
-                    thread.getRandom(),
-                    env.tracer());
+                    env.nodeId(), thread.getScheduler(), new MemberNetwork(thread), thread.getRandom(), env.tracer());
             client = new ClusterClient(memberEnv, primary.getTopology());
             client.setTopology(nodeTopology);
             client.joinGroup(primary, () -> memberCount, this::shareRoutePage);
@@ -196,9 +192,12 @@ public final class ClientGroup implements Endpoint {
         }
 
         private void shareRoutePage(ChunkRange chunks, RoutePage page) {
-            thread.sendToLogicThread(page.getSerializedSize(), () -> members.stream()
-                    .filter(other -> other != this)
-                    .forEach(other -> other.thread.executeLazily(() -> other.client.installRoutePage(chunks, page))));
+            thread.sendToLogicThread(
+                    page.getSerializedSize(),
+                    () -> members.stream()
+                            .filter(other -> other != this)
+                            .forEach(other ->
+                                    other.thread.executeLazily(() -> other.client.installRoutePage(chunks, page))));
         }
     }
 
@@ -212,7 +211,8 @@ public final class ClientGroup implements Endpoint {
         /** A message caches its size, so the logic thread need not compute that again. */
         @Override
         public void send(int peer, Lane lane, Envelope message) {
-            thread.sendToLogicThread(message.getSerializedSize(), () -> env.network().send(peer, lane, message));
+            thread.sendToLogicThread(
+                    message.getSerializedSize(), () -> env.network().send(peer, lane, message));
         }
 
         @Override

@@ -1,7 +1,5 @@
 package io.shardfence.routing;
 
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import java.util.function.IntSupplier;
 import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
 import io.shardfence.client.DataResult.Status;
@@ -20,12 +18,14 @@ import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.Transaction;
 import io.shardfence.protocol.wire.WriteId;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Retries reads and writes under one session, following the exactly-once rules of {@code data.proto}. */

@@ -1,7 +1,5 @@
 package io.shardfence.routing;
 
-import java.util.function.BiConsumer;
-import java.util.function.IntSupplier;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.wire.AdminRequest;
@@ -13,6 +11,8 @@ import io.shardfence.protocol.wire.Topology;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.IntSupplier;
 
 /**
  * The presumed owner of each chunk. A page begins as the map of version 0 and is corrected by the shards' hints, so a

@@ -1,6 +1,5 @@
 package io.shardfence.routing;
 
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.UnsafeByteOperations;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.Lane;
@@ -13,6 +12,7 @@ import io.shardfence.protocol.wire.ShardQueryReply;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the row cursors that do not fit into the number of a RESP cursor, because they hold a key. A handle names the router

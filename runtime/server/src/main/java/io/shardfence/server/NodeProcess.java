@@ -1,6 +1,5 @@
 package io.shardfence.server;
 
-import io.shardfence.routing.ClientGroup;
 import io.netty.channel.Channel;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.ConfigException;
@@ -20,6 +19,7 @@ import io.shardfence.protocol.wire.ClusterSpec;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.raft.RaftOptions;
+import io.shardfence.routing.ClientGroup;
 import io.shardfence.routing.ClusterClient;
 import io.shardfence.server.http.CommandRunner;
 import io.shardfence.server.http.HttpServer;
@@ -322,8 +322,8 @@ public final class NodeProcess {
                         Objects.requireNonNull(routerClients),
                         RespServer.getConfiguredThreadCount(),
                         security == null ? null : security.respPassword()));
-        Channel serverChannel =
-                context.bindDispatcher(context.node().respPort(), ListenerSecurity::respSslContext, server::dispatchConnection);
+        Channel serverChannel = context.bindDispatcher(
+                context.node().respPort(), ListenerSecurity::respSslContext, server::dispatchConnection);
         RespServer.configureListener(serverChannel);
         return onDrained -> {
             serverChannel.close();

@@ -159,8 +159,8 @@ class RouterThreadsTest {
                 .findFirst()
                 .orElseThrow();
 
-        for (SimulatedClient finder :
-                List.of(getThread(1), otherServer.getRouter().getThreads().get(0).client())) {
+        for (SimulatedClient finder : List.of(
+                getThread(1), otherServer.getRouter().getThreads().get(0).client())) {
             QueryResult result = simulation.awaitResult(
                     callback -> finder.client().getScanCursors().findCursor(handle, TIMEOUT_MS, callback));
             assertThat(result.reply().getNext()).isEqualTo(cursor);

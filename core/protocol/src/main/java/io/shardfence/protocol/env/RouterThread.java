@@ -1,6 +1,7 @@
 package io.shardfence.protocol.env;
 
 import java.util.random.RandomGenerator;
+
 /** A thread of a server that serves client connections, beside the logic thread. Any thread may call the methods. */
 public interface RouterThread {
     /** Returns the scheduler of this thread, whose polls show the input and the closes of its connections. */

@@ -1,6 +1,5 @@
 package io.shardfence.shard.node;
 
-import io.shardfence.protocol.env.ReadPermit;
 import io.shardfence.protocol.CoordinatorTokens;
 import io.shardfence.protocol.LatencyRecorder;
 import io.shardfence.protocol.NodeHistory;
@@ -19,6 +18,7 @@ import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.LoadWorkers;
 import io.shardfence.protocol.env.LogStore;
 import io.shardfence.protocol.env.MarkerStore;
+import io.shardfence.protocol.env.ReadPermit;
 import io.shardfence.protocol.env.SavedRows;
 import io.shardfence.protocol.env.StateStore;
 import io.shardfence.protocol.wire.AdminReply;

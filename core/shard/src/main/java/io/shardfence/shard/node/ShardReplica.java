@@ -1,12 +1,11 @@
 package io.shardfence.shard.node;
 
-import io.shardfence.shard.request.ReadPermits;
-import io.shardfence.protocol.env.ReadPermit;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Recoveries;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.env.Lane;
+import io.shardfence.protocol.env.ReadPermit;
 import io.shardfence.protocol.env.RowCheck;
 import io.shardfence.protocol.wire.BuildReply;
 import io.shardfence.protocol.wire.CopyReply;
@@ -45,6 +44,7 @@ import io.shardfence.shard.load.LoadDriver;
 import io.shardfence.shard.query.QueryHandler;
 import io.shardfence.shard.request.OperationHandler;
 import io.shardfence.shard.request.PendingOperation;
+import io.shardfence.shard.request.ReadPermits;
 import io.shardfence.shard.scrub.ScrubDriver;
 import io.shardfence.shard.scrub.ScrubReader;
 import io.shardfence.shard.state.ChunkMeasurement;

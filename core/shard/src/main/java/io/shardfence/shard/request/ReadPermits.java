@@ -1,6 +1,5 @@
 package io.shardfence.shard.request;
 
-import io.shardfence.shard.state.ShardProbe;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.env.DeferredTask;
 import io.shardfence.protocol.env.ReadPermit;
@@ -9,6 +8,7 @@ import io.shardfence.raft.Replica;
 import io.shardfence.shard.state.Access;
 import io.shardfence.shard.state.CachedRowReader;
 import io.shardfence.shard.state.Extent;
+import io.shardfence.shard.state.ShardProbe;
 import io.shardfence.shard.state.ShardState;
 import java.util.ArrayList;
 import java.util.List;

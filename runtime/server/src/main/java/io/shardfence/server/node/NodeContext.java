@@ -1,6 +1,5 @@
 package io.shardfence.server.node;
 
-import io.shardfence.transport.AcceptedChannel;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import io.shardfence.config.ClusterFile;
@@ -13,6 +12,7 @@ import io.shardfence.raft.host.RaftHost;
 import io.shardfence.raft.volume.MarkerKeeper;
 import io.shardfence.routing.ClusterClient;
 import io.shardfence.shard.node.ServerNode;
+import io.shardfence.transport.AcceptedChannel;
 import io.shardfence.transport.EventLoopRuntime;
 import java.util.Objects;
 import java.util.function.Consumer;

@@ -1,8 +1,8 @@
 package io.shardfence.server.resp;
 
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Limits the closed connections whose commands still run. No backpressure slows their clients, and no other limit counts

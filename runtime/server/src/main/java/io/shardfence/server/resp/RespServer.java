@@ -1,14 +1,14 @@
 package io.shardfence.server.resp;
 
-import io.shardfence.protocol.LatencyRecorder;
-import io.shardfence.transport.AcceptedChannel;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.util.concurrent.EventExecutor;
+import io.shardfence.protocol.LatencyRecorder;
 import io.shardfence.routing.Caller;
 import io.shardfence.routing.ClientGroup;
 import io.shardfence.routing.ClusterClient;
+import io.shardfence.transport.AcceptedChannel;
 import io.shardfence.transport.EventLoopRuntime;
 import io.shardfence.transport.MemoryBudget;
 import io.shardfence.transport.SocketBudget;
@@ -116,7 +116,13 @@ public final class RespServer {
                 TcpState::readState,
                 password,
                 threadCount);
-        server.threads = threadCount == 0 ? null : new RouterThreads(runtime, clients, threadCount, (loop, memberClient) -> server.createLoop(loop, Keyspace.create(memberClient, latencies)));
+        server.threads = threadCount == 0
+                ? null
+                : new RouterThreads(
+                        runtime,
+                        clients,
+                        threadCount,
+                        (loop, memberClient) -> server.createLoop(loop, Keyspace.create(memberClient, latencies)));
         return server;
     }
 
@@ -137,10 +143,13 @@ public final class RespServer {
         BacklogAbandonment abandonment = prepareBacklogAbandonment();
         ClientGroup.Handover handover = abandonment.handover();
         router.keyspace().refreshServerTimes();
-        // The connection may have waited in the listener's backlog during a stall that only this thread's monitor has seen.
+        // The connection may have waited in the listener's backlog during a stall that only this thread's monitor has
+        // seen.
         if (target == null || handover == null || router.monitor().hasRecentStall()) {
             accepted.register(
-                    accepted.getListenerLoop(), channel -> admitConnection(channel, localLoop, abandonment.local()), () -> {});
+                    accepted.getListenerLoop(),
+                    channel -> admitConnection(channel, localLoop, abandonment.local()),
+                    () -> {});
             return;
         }
         target.connectionCount().incrementAndGet();

@@ -1,8 +1,8 @@
 package io.shardfence.server.resp;
 
-import io.shardfence.routing.ClusterClient;
 import io.netty.channel.EventLoop;
 import io.shardfence.routing.ClientGroup;
+import io.shardfence.routing.ClusterClient;
 import io.shardfence.transport.EventLoopRuntime;
 import io.shardfence.transport.RouterEventLoop;
 import java.util.ArrayList;

@@ -1,6 +1,5 @@
 package io.shardfence.simulator.cluster;
 
-import java.util.function.Supplier;
 import io.shardfence.coordinator.CoordinatorNode;
 import io.shardfence.fakes.DiskFailureException;
 import io.shardfence.fakes.FakeDamagedStores;
@@ -33,6 +32,7 @@ import io.shardfence.shard.node.ShardView;
 import io.shardfence.shard.state.ShardState;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One machine: a disk, and the production coordinator or server logic in the process that currently runs on it. */
@@ -189,7 +189,8 @@ public final class SimulatedNode {
     /** Returns the router of the running server. It is created on demand, because most runs have only external clients. */
     public SimulatedRouter getRouter() {
         if (router == null) {
-            router = Objects.requireNonNull(routerFactory, () -> this + " has never run a server").get();
+            router = Objects.requireNonNull(routerFactory, () -> this + " has never run a server")
+                    .get();
         }
         return router;
     }

@@ -1,10 +1,10 @@
 package io.shardfence.simulator.workload;
 
-import io.shardfence.simulator.cluster.SimulatedNode;
 import io.shardfence.checker.OperationType;
 import io.shardfence.simulator.cluster.Draws;
 import io.shardfence.simulator.cluster.SimulatedClient;
 import io.shardfence.simulator.cluster.SimulatedCluster;
+import io.shardfence.simulator.cluster.SimulatedNode;
 import io.shardfence.simulator.cluster.TriggerDetector;
 import io.shardfence.simulator.invariant.CommittedState;
 import java.util.ArrayList;
@@ -117,7 +117,8 @@ public final class DataWorkload {
                 .client();
         if (client.client().getPendingCount() < MAX_PENDING_OPERATIONS) {
             boolean isWrite = key % 2 == 1 && key != resendingKey && Draws.drawChance(random, ROUTER_WRITE_PROBABILITY);
-            recorder.executeOperation(client, isWrite ? OperationType.SET : OperationType.GET, key, 1_800, result -> {});
+            recorder.executeOperation(
+                    client, isWrite ? OperationType.SET : OperationType.GET, key, 1_800, result -> {});
         }
     }
 

@@ -1,13 +1,13 @@
 package io.shardfence.storage.rocks.overlay;
 
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.NavigableMap;
 import io.shardfence.protocol.env.KeyRange;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

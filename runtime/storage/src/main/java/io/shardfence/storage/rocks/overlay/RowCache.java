@@ -1,10 +1,10 @@
 package io.shardfence.storage.rocks.overlay;
 
-import java.nio.ByteOrder;
+import io.shardfence.protocol.env.KeyRange;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import io.shardfence.protocol.env.KeyRange;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 import net.openhft.hashing.LongHashFunction;
@@ -39,7 +39,8 @@ public final class RowCache {
     private static final long TAG_MASK = (1 << TAG_BITS) - 1;
     private static final int STRIPE_COUNT = 1 << 14;
 
-    // A record is a checksum of the key and the value, the key's length, the value's length or ABSENT_LENGTH, the key and the value.
+    // A record is a checksum of the key and the value, the key's length, the value's length or ABSENT_LENGTH, the key
+    // and the value.
     private static final int KEY_LENGTH_OFFSET = 4;
     private static final int VALUE_LENGTH_OFFSET = 8;
     private static final int HEADER_BYTES = 12;

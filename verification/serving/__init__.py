@@ -1,0 +1,1 @@
+"""The benchmark of GET and SET beside other stores."""
