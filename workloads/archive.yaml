@@ -15,10 +15,10 @@ phases:
   # Cold JVMs cannot take the full rate at once.
   - {name: warm-up, write_rate: 20000, stops: 20}
   - {name: stopped, balancer: false}
-  - {name: rebalance, compare_to: stopped}
-  - {name: rebalance-step-down, fault: step-down, compare_to: rebalance}
-  - {name: moves-only, write_rate: 0, duration: 15s}
-  - {name: none, duration: 150s, stops: 260, aborts: 40, backups: 1}
+  - {name: rebalance, compare_to: stopped, renew_imbalance: true}
+  - {name: rebalance-step-down, fault: step-down, compare_to: rebalance, renew_imbalance: true}
+  - {name: moves-only, write_rate: 0, duration: 15s, renew_imbalance: true}
+  - {name: none, duration: 150s, stops: 260, aborts: 40, backups: 1, renew_imbalance: true}
   - {name: step-down, fault: step-down, duration: 300s, stops: 260, aborts: 40, renew_imbalance: true}
   - {name: kill, fault: kill, duration: 300s, stops: 260, aborts: 40, renew_imbalance: true}
   - {name: pause, fault: pause, duration: 300s, stops: 260, aborts: 40, renew_imbalance: true}

@@ -78,14 +78,17 @@ Version 0.4.0 wrote 1.2 GiB into 6 chunks on 6 servers, and took a backup. This 
 None of 2.1 million writes failed, and every row read back right. The slowest pipeline of 64 writes took 70 ms, and one took 68 ms before any split.
 The next backup was incremental, with 256 changes in 2.7 KiB. The last split was marginal: the busiest shard was near 1.75 times the mean.
 
-Applying a split of 1.8 million chunks on 400 shards, in three alternating runs on the same busy machine. Saving the map took another 20 to 114 ms.
+Before 0.7.0, applying a split of 1.8 million chunks on 400 shards, in three alternating runs on the same busy machine. Saving the map took another 20 to 114 ms.
 
 | The shards' bitmaps are rebuilt | Contiguous owners, cold code | Random owners, warm code |
 |---|---|---|
 | **From the runs of the map** | 59, 65, 66 ms | 174, 153, 205 ms; once 371 |
 | From their former members | 222, 245, 209 ms | 73, 105, 93 ms |
 
-Neither wins both, so the shorter code stayed.
+Neither wins both, and either could cost the leader its term. Since 0.7.0 a split only doubles the array of owners. A shard's bitmap is scaled at its first use, and the stored pages
+stay as a lower layer, which later pages override. The layers together take at most twice the space of the last.
+With random owners the split and its saving took 32, 11 and 8 ms in one new process, and the first use of a bitmap 1 to 5 ms.
+A read-only view with the new map built on another thread was rejected by reasoning: a follower cannot delay the next commit until that thread ends.
 
 ## Checks
 

@@ -81,3 +81,19 @@ whichever build runs first (0.4.0, in the third round) or uses more memory. This
 and they open in the log entry that commits their predecessors.
 
 Not built: freezing a tiny chunk as its move opens would save two of its shard commits. But users would then wait for a recipient that has not yet shown that it accepts rows, and no pacing could apply.
+
+## Version 0.7.0: a move covers a run of chunks
+
+Seven commits of 7 ms for each of 250 slots allow about 5,000 moves a second, and the target was 15,000 chunks.
+
+| Option | Verdict |
+|---|---|
+| Save commits: read the first batch without a log entry, or freeze at the opening | At most two of seven, so 7,000 a second |
+| More slots | The operator's setting. Each slot lengthens every list, report and stop, and the event loops' cost is for each move. |
+| **One move for several adjacent chunks** | Chosen. A reshard's copies have many chunks already, so no shard changes, and the model's actions take sets of chunks. The search `runs-of-chunks` adds a balancer that opens them. |
+
+A run ends at eight chunks, at 64 KiB, and where a further chunk would not have got a move of its own. A freeze blocks all chunks of its move, so the length also follows the chunk count:
+250 moves never cover more than 1% of the chunks. The simulator's maps are too small for that rule, and use runs after a split. Drains still move single chunks.
+
+The load of the moves in a server's queue counts the fixed cost once for each move. Counted for each chunk, it would by arithmetic have cut bursts from 50 moves to 8.
+`archive` now uses up its imbalance within a phase, and renews it.

@@ -23,6 +23,7 @@ bool hasDrain;
 byte maxDelayedDirectives = 1; /* retained by the network at one time */
 bool delaysBatches;
 bool hasClockSkew;
+bool movesRuns; /* Shard 0 begins with all chunks, and one move of the balancer may cover them. */
 
 #define NUMBER byte
 #define CHUNK_SET byte
@@ -53,6 +54,8 @@ inline finishStep() {
 #define ACTION(guard, effect) d_step { (guard) -> effect; finishStep() }
 
 #define nextShard(s) ((s + 1) % SHARDS)
+#define canOpenRun(chunkSet, s) \
+  canOpenMoveWithCopy((HAS_RACE(run_checks_first_chunk) -> BIT(0) : chunkSet), s, nextShard(s), NO_JOB)
 #define isReshardRunning (jobs[THE_JOB].state == running && jobs[THE_JOB].isAtomic)
 #define isDrainRunning (jobs[THE_JOB].state == running && !jobs[THE_JOB].isAtomic)
 
@@ -149,6 +152,7 @@ proctype Freezer(byte s; byte freezes) {
 
 proctype Shard(byte s) {
   do
+  :: ACTION(movesRuns && canOpenRun(ALL_CHUNKS, s), OpenMoveWithCopy(ALL_CHUNKS, s, nextShard(s), NO_JOB))
   :: ACTION(isDirectiveDelayed(s) && canApplyDirective(s, delayedDirectives[s]),
          ApplyDirective(s, delayedDirectives[s]))
   :: ACTION(isDirectiveDelayed(s), LoseDirective(s))
@@ -161,8 +165,9 @@ init {
   atomic {
     CONFIGURE;
     FOR_EACH(first, chunkCount) {
-      chunkMap[first % SHARDS] = chunkMap[first % SHARDS] | BIT(first);
-      shards[first % SHARDS].owned = chunkMap[first % SHARDS]
+      second = (movesRuns -> 0 : first % SHARDS);
+      chunkMap[second] = chunkMap[second] | BIT(first);
+      shards[second].owned = chunkMap[second]
     }
     run Leader();
     FOR_EACH(first, COMMANDS) { run Operator(first) }

@@ -25,7 +25,8 @@ mtype = {
   no_term_fence, stale_leader_reply, ack_before_apply, cancel_overtakes_start,
   unfreeze_on_timeout, volatile_freeze, write_misses_final_batch, cleanup_deletes_new_copy,
   retry_runs_twice, stop_skips_jobs, wall_clock_commit_time, list_not_resent,
-  kept_copy_misses_writes, kept_copy_frees_chunk, reshard_ignores_kept_copy, abort_keeps_copies
+  kept_copy_misses_writes, kept_copy_frees_chunk, reshard_ignores_kept_copy, abort_keeps_copies,
+  run_checks_first_chunk
 };
 
 /* State invariants, checked after every action. */

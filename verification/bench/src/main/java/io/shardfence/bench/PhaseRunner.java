@@ -74,6 +74,7 @@ final class PhaseRunner {
                     phase,
                     commands,
                     reshards,
+                    hold,
                     before.status().getSettings().getMaxConcurrentMoves());
             if (run.share().isOperator()) {
                 startOperatorTasks(operator, before.timeNs(), servers.get(0).name());
@@ -242,7 +243,7 @@ final class PhaseRunner {
                 load.summarizeReads(),
                 load.getErrorCounts(),
                 CommandStatistics.computeStatistics(operator, faults.getFaultTimesNs(), load),
-                Math.round((after.status().getMovesCommitted() - before.status().getMovesCommitted()) / seconds),
+                Math.round((after.status().getChunksMoved() - before.status().getChunksMoved()) / seconds),
                 (after.status().getBytesMoved() - before.status().getBytesMoved()) / seconds / (1 << 20),
                 faultCount,
                 termCount,

@@ -48,7 +48,7 @@ final class ReportFormatter {
                 + formatLatency("; " + phase.writesPerSecond() + " writes/s", phase.writes())
                 + (errorCount == 0 ? "" : ", " + errorCount + " errors")
                 + String.format(
-                        Locale.ROOT, "; %d moves/s, %.1f MiB/s", phase.movesPerSecond(), phase.movedMibPerSecond())
+                        Locale.ROOT, "; %d chunks/s, %.1f MiB/s", phase.movesPerSecond(), phase.movedMibPerSecond())
                 + formatLatency("; reshard", phase.reshard());
     }
 

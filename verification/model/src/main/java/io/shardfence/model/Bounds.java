@@ -18,6 +18,7 @@ import static io.shardfence.model.Specification.TABLES;
 enum Bounds {
     BALANCER(PROTOCOL, "maxWrites = 1"),
     CONCURRENT_MOVES(PROTOCOL, "chunkCount = 2; maxWrites = 0; maxDelayedDirectives = 0"),
+    RUNS_OF_CHUNKS(PROTOCOL, "movesRuns = true; chunkCount = 2; maxTerm = 1; maxDelayedDirectives = 0"),
     DEPOSED_LEADER(PROTOCOL, "maxDelayedDirectives = 2; maxStops = 0; maxStarts = 0"),
     COPY_STREAM(PROTOCOL, "delaysBatches = true; maxWrites = 2; maxStops = 0; maxStarts = 0; maxDelayedDirectives = 0"),
     COMMANDS(PROTOCOL, "maxStops = 2; maxTerm = 3; hasClockSkew = true; maxWrites = 0; maxDelayedDirectives = 0"),

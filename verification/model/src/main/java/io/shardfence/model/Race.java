@@ -23,6 +23,7 @@ public enum Race implements KnownRace {
     WALL_CLOCK_COMMIT_TIME(Bounds.COMMANDS, "CommitTimeBeforeStop", "Entries carry the leader's raw wall clock."),
     KEPT_COPY_MISSES_WRITES(Bounds.BALANCER, "NoLostWrite", "A copy without a move tracks no changes."),
     KEPT_COPY_FREES_CHUNK(Bounds.BALANCER, "NoObsoleteCopy", "A chunk with a kept copy gets a second copy."),
+    RUN_CHECKS_FIRST_CHUNK(Bounds.RUNS_OF_CHUNKS, "NoObsoleteCopy", "A move of a run checks only its first chunk."),
     RESHARD_IGNORES_KEPT_COPY(
             Bounds.JOBS_AND_BALANCER, "NoObsoleteCopy", "A new reshard ends only the copies that have a move."),
     ABORT_KEEPS_COPIES(Bounds.DRAIN, "NoObsoleteCopy", "An abort ends only the copies that have a move."),

@@ -153,12 +153,13 @@ public final class Balancer {
                 break;
             }
             int donor = context.state().map.getOwner(chunk);
-            lastChunkByRecipient.put(recipient, chunk);
-            lastChunkByPair.putAndMoveToLast(ShardLoads.getPairKey(donor, recipient), chunk);
+            int end = round.findMoveEnd(chunk, recipient);
+            lastChunkByRecipient.put(recipient, end - 1);
+            lastChunkByPair.putAndMoveToLast(ShardLoads.getPairKey(donor, recipient), end - 1);
             if (lastChunkByPair.size() > MAX_RUN_COUNT) {
                 lastChunkByPair.removeFirstInt();
             }
-            long chunkBytes = opener.openSingleMove(chunk, recipient, "");
+            long chunkBytes = opener.openMove(chunk, end, recipient, "");
             queued.addCopy(donor, recipient, chunkBytes + ShardLoads.CHUNK_COST_BYTES);
             byteCount += chunkBytes;
             moveCount++;

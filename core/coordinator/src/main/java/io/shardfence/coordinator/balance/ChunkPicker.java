@@ -47,6 +47,12 @@ record ChunkPicker(LeaderContext context, MoveOpener opener, PlacementRules.@Nul
         return chunk >= 0 ? chunk : findMovableChunk(donor, start, pivot, maxByteCount);
     }
 
+    boolean isMovable(int chunk, int donor) {
+        return context.state().map.getOwner(chunk) == donor
+                && !opener.isChunkHeld(chunk, donor)
+                && skipExcludedChunks(chunk) == chunk;
+    }
+
     private int getEndChunk() {
         return rule == null ? context.state().map.getSpace().chunkCount() : rule.end();
     }

@@ -25,6 +25,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** Opens the balancer's moves that no difference in load calls for: off a filling disk, and back under a placement rule. */
 public final class ChunkRepair {
@@ -240,10 +241,10 @@ public final class ChunkRepair {
     }
 
     private boolean willViolateRule(Copy copy) {
-        PlacementRules.Rule rule = context.state().placementRules.findRule(copy.getStartChunk());
         return copy.getJob().isEmpty()
-                && rule != null
-                && !rule.shards().contains(copy.getRecipient())
+                && IntStream.range(copy.getStartChunk(), copy.getEndChunk())
+                        .mapToObj(context.state().placementRules::findRule)
+                        .anyMatch(rule -> rule != null && !rule.shards().contains(copy.getRecipient()))
                 && !hasArrived(copy);
     }
 

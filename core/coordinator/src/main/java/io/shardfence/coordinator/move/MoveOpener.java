@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** Proposes OpenMove, and accounts for the slots, chunks and load that the applied state does not show. */
 public final class MoveOpener {
@@ -85,20 +86,28 @@ public final class MoveOpener {
 
     /** Opens a move of one chunk for a drain {@code job}, or for the balancer if that is empty. Returns its size bound. */
     public long openSingleMove(int chunk, int recipient, String job) {
-        int donor = context.state().map.getOwner(chunk);
+        return openMove(chunk, chunk + 1, recipient, job);
+    }
+
+    /** As {@link #openSingleMove}, for the chunks of one owner from {@code start} to {@code end} (exclusive). They take one slot. */
+    public long openMove(int start, int end, int recipient, String job) {
+        int donor = context.state().map.getOwner(start);
         OpenMove open = OpenMove.newBuilder()
-                .setChunk(chunk)
+                .setChunk(start)
+                .setExtraChunkCount(end - start - 1)
                 .setChunkCount(context.state().getTopology().getChunkCount())
                 .setDonor(donor)
                 .setRecipient(recipient)
                 .setJob(job)
                 .setKeepsCopy(true)
-                .setByteCount(context.reports().getSizeBound(donor, chunk))
+                .setByteCount(IntStream.range(start, end)
+                        .mapToLong(chunk -> context.reports().getSizeBound(donor, chunk))
+                        .sum())
                 .build();
-        proposedChunks.add(chunk);
+        IntStream.range(start, end).forEach(proposedChunks::add);
         loads.projectProposal(open, 1);
         proposeMove(open, 1, result -> {
-            proposedChunks.remove(chunk);
+            IntStream.range(start, end).forEach(proposedChunks::remove);
             loads.projectProposal(open, -1);
         });
         return open.getByteCount();

@@ -203,8 +203,13 @@ public final class ShardLoads {
     public void projectCopy(TrackedCopy tracked, int sign) {
         Copy copy = tracked.copy;
         projectBytes(copy.getDonor(), copy.getRecipient(), sign * tracked.totalByteCount, copy.isReshard());
-        long load = tracked.totalByteCount + CHUNK_COST_BYTES * copy.getChunkCount();
-        projectLoad(copy.getDonor(), copy.getRecipient(), sign * load, copy.isReshard() ? 0 : sign);
+        projectLoad(
+                copy.getDonor(),
+                copy.getRecipient(),
+                sign * (tracked.totalByteCount + CHUNK_COST_BYTES * copy.getChunkCount()));
+        if (!copy.isReshard()) {
+            projectSingleMove(copy.getDonor(), copy.getRecipient(), tracked.totalByteCount, sign);
+        }
         countKeptCopy(copy, tracked.moveId == 0 ? sign : 0);
     }
 
@@ -213,7 +218,11 @@ public final class ShardLoads {
         if (sign > 0 && diskSpace != null) {
             diskSpace.reserveOnShard(open.getRecipient(), open.getByteCount());
         }
-        projectLoad(open.getDonor(), open.getRecipient(), sign * (open.getByteCount() + CHUNK_COST_BYTES), sign);
+        projectLoad(
+                open.getDonor(),
+                open.getRecipient(),
+                sign * (open.getByteCount() + CHUNK_COST_BYTES * (1 + open.getExtraChunkCount())));
+        projectSingleMove(open.getDonor(), open.getRecipient(), open.getByteCount(), sign);
     }
 
     private void projectBytes(int donor, int recipient, long byteCount, boolean isReshard) {
@@ -221,18 +230,20 @@ public final class ShardLoads {
         getProjection(recipient).incomingBytes += byteCount;
     }
 
-    private void projectLoad(int donor, int recipient, long load, int moveCount) {
+    private void projectLoad(int donor, int recipient, long load) {
         getProjection(donor).outgoingLoad += load;
-        getProjection(donor).singleMoveCount += moveCount;
         getProjection(recipient).incomingLoad += load;
-        getProjection(recipient).singleMoveCount += moveCount;
-        if (moveCount != 0) {
-            getProjection(donor).singleOutgoingLoad += load;
-            getProjection(recipient).singleIncomingLoad += load;
-            long pairKey = getPairKey(donor, recipient);
-            singleMoveBytesByPair.addTo(pairKey, load - moveCount * CHUNK_COST_BYTES);
-            singleMoveBytesByPair.remove(pairKey, 0);
-        }
+    }
+
+    /** In the servers' queues a move has the fixed cost of one chunk, however many it covers. */
+    private void projectSingleMove(int donor, int recipient, long byteCount, int sign) {
+        getProjection(donor).singleMoveCount += sign;
+        getProjection(recipient).singleMoveCount += sign;
+        getProjection(donor).singleOutgoingLoad += sign * (byteCount + CHUNK_COST_BYTES);
+        getProjection(recipient).singleIncomingLoad += sign * (byteCount + CHUNK_COST_BYTES);
+        long pairKey = getPairKey(donor, recipient);
+        singleMoveBytesByPair.addTo(pairKey, sign * byteCount);
+        singleMoveBytesByPair.remove(pairKey, 0);
     }
 
     private Projection getProjection(int shard) {

@@ -120,6 +120,7 @@ public record StatusQueries(
                 && state.jobs.getAllActive().stream().allMatch(ActiveJob::isRepositoryJob)
                 && IntStream.range(0, topology.getShardsCount()).allMatch(context.reports()::hasChunkSizes);
         status.setMovesCommitted(state.getMovesCommitted())
+                .setChunksMoved(state.getChunksMoved())
                 .setBytesMoved(state.getBytesMoved())
                 .setBalanced(balanced)
                 .setTopologyVersion(topology.getVersion())

@@ -15,7 +15,10 @@ import java.util.BitSet;
 import java.util.List;
 import org.roaringbitmap.RoaringBitmap;
 
-/** The owner of every chunk. Until a split, only the pages that differ from the initial ranges are stored. */
+/**
+ * The owner of every chunk. Only the pages that have changed are stored. Each split begins a new layer of pages, which overrides the
+ * earlier ones, so it stores nothing itself. See journal/decisions/chunk-splits.md.
+ */
 public final class ChunkMap {
     public static final int PAGE_CHUNK_COUNT = 1024;
 
@@ -26,12 +29,36 @@ public final class ChunkMap {
     private ChunkSpace space;
     private short[] owners;
     private long version;
+    private int layer;
 
     /** The inverse of the map for one shard, derived when the state is opened. */
     private static final class OwnedChunks {
-        final RoaringBitmap chunks = new RoaringBitmap();
+        private RoaringBitmap chunks = new RoaringBitmap();
+        /** The splits that {@link #chunks} lacks. Its first use applies them, so no turn of the event loop does so for all shards. */
+        private int pendingSplitCount;
+
         int count;
         int lastReceivedChunk = -1;
+
+        RoaringBitmap getChunks() {
+            if (pendingSplitCount > 0) {
+                RoaringBitmap parents = chunks;
+                chunks = new RoaringBitmap();
+                for (long start = parents.nextValue(0); start >= 0; ) {
+                    long end = parents.nextAbsentValue((int) start);
+                    chunks.add(start << pendingSplitCount, end << pendingSplitCount);
+                    start = parents.nextValue((int) end);
+                }
+                pendingSplitCount = 0;
+            }
+            return chunks;
+        }
+
+        void splitChunks() {
+            pendingSplitCount++;
+            count *= 2;
+            lastReceivedChunk = -1;
+        }
     }
 
     /** Receives a maximal run of chunks with one owner. */
@@ -39,7 +66,8 @@ public final class ChunkMap {
         void visit(int start, int end, int owner);
     }
 
-    ChunkMap(KeyValueStore store, Topology topology, long version) {
+    ChunkMap(KeyValueStore store, Topology topology, long version, int layer) {
+        this.layer = layer;
         this.store = store;
         this.version = version;
         space = new ChunkSpace(topology.getChunkCount());
@@ -49,11 +77,15 @@ public final class ChunkMap {
             Arrays.fill(owners, initial.getStart(), initial.getEnd(), (short) shard.getId());
         }
         store.scan(StoreKeys.MAP_PAGE.createKey(0), StoreKeys.MAP_PAGE.createEndKey(), (key, value) -> {
-            int start = (int) StoreKeys.readNumber(key, 0) * PAGE_CHUNK_COUNT;
-            ByteBuffer.wrap(value).asShortBuffer().get(owners, start, value.length / Short.BYTES);
+            long pageId = StoreKeys.readNumber(key, 0);
+            int factor = 1 << (layer - (int) (pageId >> Integer.SIZE));
+            int start = (int) pageId * PAGE_CHUNK_COUNT * factor;
+            for (ByteBuffer page = ByteBuffer.wrap(value); page.hasRemaining(); start += factor) {
+                Arrays.fill(owners, start, start + factor, page.getShort());
+            }
             return true;
         });
-        indexOwners();
+        forEachRun(0, owners.length, (start, end, owner) -> addChunks(owner, start, end));
     }
 
     public ChunkSpace getSpace() {
@@ -62,6 +94,10 @@ public final class ChunkMap {
 
     public long getVersion() {
         return version;
+    }
+
+    int getLayer() {
+        return layer;
     }
 
     public int getOwner(int chunk) {
@@ -74,17 +110,17 @@ public final class ChunkMap {
 
     /** Counts the chunks of {@code shard} from {@code start} to {@code end} (exclusive). */
     public int getChunkCount(int shard, int start, int end) {
-        return (int) getOwnedChunks(shard).chunks.rangeCardinality(start, end);
+        return (int) getOwnedChunks(shard).getChunks().rangeCardinality(start, end);
     }
 
     /** Returns the first chunk of {@code shard} at or after {@code start}, or -1. */
     public int findNextChunk(int shard, int start) {
-        return (int) getOwnedChunks(shard).chunks.nextValue(start);
+        return (int) getOwnedChunks(shard).getChunks().nextValue(start);
     }
 
     /** Returns the chunk of {@code shard} that has {@code rank} of its chunks below it. */
     public int selectChunk(int shard, int rank) {
-        return getOwnedChunks(shard).chunks.select(rank);
+        return getOwnedChunks(shard).getChunks().select(rank);
     }
 
     public boolean ownsAnyChunk(int shard, ChunkRange range) {
@@ -128,8 +164,8 @@ public final class ChunkMap {
         }
         for (int shard : changedShards) {
             OwnedChunks owned = getOwnedChunks(shard);
-            owned.count -= (int) owned.chunks.rangeCardinality(start, end);
-            owned.chunks.remove((long) start, (long) end);
+            owned.count -= (int) owned.getChunks().rangeCardinality(start, end);
+            owned.getChunks().remove((long) start, (long) end);
         }
         forEachRun(start, end, (runStart, runEnd, owner) -> {
             if (changedShards.contains(owner)) {
@@ -142,13 +178,19 @@ public final class ChunkMap {
     void splitChunks() {
         short[] parents = owners;
         space = new ChunkSpace(2 * parents.length);
-        owners = new short[2 * parents.length];
-        for (int chunk = 0; chunk < owners.length; chunk++) {
-            owners[chunk] = parents[chunk / 2];
+        short[] children = new short[2 * parents.length];
+        for (int chunk = 0; chunk < parents.length; chunk++) {
+            children[2 * chunk] = parents[chunk];
+            children[2 * chunk + 1] = parents[chunk];
         }
-        shards.clear();
-        indexOwners();
-        dirtyPages.set(0, (owners.length - 1) / PAGE_CHUNK_COUNT + 1);
+        owners = children;
+        shards.forEach(OwnedChunks::splitChunks);
+        layer++;
+        int[] parentPages = dirtyPages.stream().toArray();
+        dirtyPages.clear();
+        for (int page : parentPages) {
+            dirtyPages.set(2 * page, Math.min(2 * page + 2, (owners.length - 1) / PAGE_CHUNK_COUNT + 1));
+        }
     }
 
     void saveDirtyPages() {
@@ -157,7 +199,7 @@ public final class ChunkMap {
             int count = Math.min(PAGE_CHUNK_COUNT, owners.length - start);
             ByteBuffer bytes = ByteBuffer.allocate(count * Short.BYTES);
             bytes.asShortBuffer().put(owners, start, count);
-            store.put(StoreKeys.MAP_PAGE.createKey(page), bytes.array());
+            store.put(StoreKeys.MAP_PAGE.createKey((long) layer << Integer.SIZE | page), bytes.array());
         });
         dirtyPages.clear();
     }
@@ -177,10 +219,6 @@ public final class ChunkMap {
         store.deleteRange(StoreKeys.MAP_PAGE.createKey(0), StoreKeys.MAP_PAGE.createEndKey());
     }
 
-    private void indexOwners() {
-        forEachRun(0, owners.length, (start, end, owner) -> addChunks(owner, start, end));
-    }
-
     private void assignOwner(Copy copy) {
         for (int index = 0; index < copy.getRangeCount(); index++) {
             for (int chunk = copy.getRangeStart(index); chunk < copy.getRangeEnd(index); chunk++) {
@@ -197,10 +235,10 @@ public final class ChunkMap {
     private void addChunks(int shard, int start, int end) {
         OwnedChunks owned = getOwnedChunks(shard);
         if (end - start <= 2) {
-            owned.chunks.add(start);
-            owned.chunks.add(end - 1);
+            owned.getChunks().add(start);
+            owned.getChunks().add(end - 1);
         } else {
-            owned.chunks.add((long) start, (long) end);
+            owned.getChunks().add((long) start, (long) end);
         }
         owned.count += end - start;
     }

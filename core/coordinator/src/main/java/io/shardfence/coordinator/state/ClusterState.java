@@ -93,7 +93,8 @@ public final class ClusterState implements CoordinatorView {
                 .build();
         checkpoint.getCopyRatesList().forEach(rate -> copyRates.put(rate.getBottleneck(), rate));
         membership = new Membership(checkpoint);
-        map = new ChunkMap(context.store, checkpoint.getTopology(), checkpoint.getMapVersion());
+        map = new ChunkMap(
+                context.store, checkpoint.getTopology(), checkpoint.getMapVersion(), checkpoint.getMapLayer());
         copies = new CopyTable(context, decisions, checkpoint);
         jobs = new JobTable(context, checkpoint);
         placementRules = new PlacementRules(map.getSpace(), checkpoint);
@@ -162,6 +163,7 @@ public final class ClusterState implements CoordinatorView {
     CoordinatorCheckpoint.Builder createCheckpoint() {
         CoordinatorCheckpoint.Builder checkpoint = CoordinatorCheckpoint.newBuilder()
                 .setFormatVersion(FORMAT_VERSION)
+                .setMapLayer(map.getLayer())
                 .setClusterId(clusterId)
                 .setTimeUs(context.timeUs)
                 .setTermStartTimeUs(context.termStartTimeUs)
@@ -432,6 +434,10 @@ public final class ClusterState implements CoordinatorView {
     @Override
     public long getMovesCommitted() {
         return moves.getMovesCommitted();
+    }
+
+    public long getChunksMoved() {
+        return moves.getChunksMoved();
     }
 
     public long getBytesMoved() {

@@ -71,6 +71,14 @@ public class CoordinatorRules {
         return true;
     }
 
+    /**
+     * No safety rule: the most tiny chunks that one move of the balancer covers. A freeze blocks them all, so 250 moves cover at most
+     * 1% of {@code chunkCount}. See journal/decisions/small-moves.md.
+     */
+    public int getMaxChunksPerMove(int chunkCount) {
+        return Math.max(1, Math.min(8, chunkCount / 25_000));
+    }
+
     /** No safety rule: a split may be proposed at any time, and the simulator does so. */
     public boolean exceedsSplitSize(long byteCount, int chunkCount, long splitChunkBytes) {
         return byteCount / chunkCount > splitChunkBytes;

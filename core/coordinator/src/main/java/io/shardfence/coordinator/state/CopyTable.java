@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The copies and their indexes. Every change of a copy passes through {@link #update}, which keeps those exact. */
@@ -131,7 +132,7 @@ public final class CopyTable {
         copies.put(copy.getId(), copy);
         balancerCopyCount += copy.getJob().isEmpty() ? 1 : 0;
         if (!copy.isReshard()) {
-            singleChunks.add(copy.getStartChunk());
+            IntStream.range(copy.getStartChunk(), copy.getEndChunk()).forEach(singleChunks::add);
         }
         if (!copy.getJob().isEmpty()) {
             copiesByJob
@@ -159,7 +160,7 @@ public final class CopyTable {
         copies.remove(copy.getId());
         balancerCopyCount -= copy.getJob().isEmpty() ? 1 : 0;
         if (!copy.isReshard()) {
-            singleChunks.remove(copy.getStartChunk());
+            IntStream.range(copy.getStartChunk(), copy.getEndChunk()).forEach(singleChunks::remove);
         }
         Set<Copy> siblings = copiesByJob.get(copy.getJob());
         if (siblings != null && siblings.remove(copy) && siblings.isEmpty()) {

@@ -12,6 +12,7 @@ import io.shardfence.protocol.wire.RecordStall;
 import io.shardfence.protocol.wire.ShardStatus;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The model's OpenMove, CommitMove, AbortMove, DropCopy and CloseMove. An action whose guard fails changes nothing. */
@@ -21,6 +22,7 @@ final class MoveActions {
     private final CopyTable copies;
     private long lastMoveId;
     private long movesCommitted;
+    private long chunksMoved;
     private long bytesMoved;
 
     MoveActions(ClusterState state, StateContext context, CopyTable copies, CoordinatorCheckpoint checkpoint) {
@@ -29,15 +31,24 @@ final class MoveActions {
         this.copies = copies;
         lastMoveId = checkpoint.getLastMoveId();
         movesCommitted = checkpoint.getMovesCommitted();
+        chunksMoved = checkpoint.hasChunksMoved() ? checkpoint.getChunksMoved() : movesCommitted;
         bytesMoved = checkpoint.getBytesMoved();
     }
 
     void saveCheckpoint(CoordinatorCheckpoint.Builder checkpoint) {
-        checkpoint.setLastMoveId(lastMoveId).setMovesCommitted(movesCommitted).setBytesMoved(bytesMoved);
+        checkpoint
+                .setLastMoveId(lastMoveId)
+                .setMovesCommitted(movesCommitted)
+                .setChunksMoved(chunksMoved)
+                .setBytesMoved(bytesMoved);
     }
 
     long getMovesCommitted() {
         return movesCommitted;
+    }
+
+    long getChunksMoved() {
+        return chunksMoved;
     }
 
     long getBytesMoved() {
@@ -97,6 +108,7 @@ final class MoveActions {
                 copy.mapVersion = mapVersion;
                 copy.byteCount = byteCount;
             });
+            chunksMoved += copy.getChunkCount();
             bytesMoved += byteCount;
             context.hitProbeIf(context.isInherited(copy), CoordinatorProbe.INHERITED_MOVE_COMMITTED);
             context.traceEffect(effects -> effects.addCommittedMoves(copy.toRecord()));
@@ -221,7 +233,8 @@ final class MoveActions {
             context.tracer.hitProbe(CoordinatorProbe.MOVE_PROPOSED_BEFORE_SPLIT);
             return null;
         }
-        int chunk = open.getChunk();
+        int start = open.getChunk();
+        int end = start + 1 + open.getExtraChunkCount();
         ActiveJob job = state.jobs.findActive(open.getJob());
         ShardStatus donorStatus = job == null ? ShardStatus.SHARD_STATUS_ACTIVE : ShardStatus.SHARD_STATUS_DRAINING;
         boolean allowed = hasFreeSlot()
@@ -229,9 +242,10 @@ final class MoveActions {
                 && open.getDonor() != open.getRecipient()
                 && state.membership.getStatus(open.getDonor()) == donorStatus
                 && state.membership.getStatus(open.getRecipient()) == ShardStatus.SHARD_STATUS_ACTIVE
-                && state.map.getOwner(chunk) == open.getDonor()
-                && !copies.isChunkHeld(chunk, open.getDonor())
-                && state.jobs.findReservation(chunk, chunk + 1) == null;
+                && IntStream.range(start, end)
+                        .allMatch(chunk -> state.map.getOwner(chunk) == open.getDonor()
+                                && !copies.isChunkHeld(chunk, open.getDonor()))
+                && state.jobs.findReservation(start, end) == null;
         if (!allowed) {
             return null;
         }
@@ -239,11 +253,12 @@ final class MoveActions {
                 copies.allocateCopyId(),
                 open.getDonor(),
                 open.getRecipient(),
-                new int[] {chunk, chunk + 1},
+                new int[] {start, end},
                 open.getJob(),
                 false);
         copy.byteCount = open.getByteCount();
         copy.keepsCopy = open.getKeepsCopy();
+        context.hitProbeIf(copy.getChunkCount() > 1, CoordinatorProbe.MOVE_COVERS_RUN);
         copies.add(copy);
         return copy;
     }

@@ -97,6 +97,7 @@ public final class RecoveryActions {
         ChunkMap.deleteOwners(context.store);
         long firstId = begin.getSpec().getTopology().getHistoryNumber() << HISTORY_ID_BITS;
         return state.reopen(checkpoint
+                .clearMapLayer()
                 .setRolledBack(true)
                 .setRecovery(RecoveryRecord.newBuilder()
                         .setHistory(begin.getHistory())

@@ -35,6 +35,15 @@ class BalancerTest {
     }
 
     @Test
+    void tinyChunksOfALargeMapShareMovesWithoutSurplus() {
+        CoordinatorCluster cluster = new CoordinatorCluster(55_000, 55_000, 50_000, 40_000);
+        cluster.releaseInitialHold();
+        cluster.waitUntilBalanced();
+        assertThat(cluster.getStatus().getChunksMoved()).isBetween(9_000L, 10_000L);
+        assertThat(cluster.getStatus().getMovesCommitted()).isLessThan(1_300);
+    }
+
+    @Test
     void oneDonorFillsEverySlot() {
         CoordinatorCluster cluster = new CoordinatorCluster(2000, 0);
         cluster.shards.catchesUp = false;

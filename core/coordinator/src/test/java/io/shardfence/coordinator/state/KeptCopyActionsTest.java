@@ -6,6 +6,7 @@ import io.shardfence.coordinator.fixture.StateScript;
 import io.shardfence.fakes.Commands;
 import io.shardfence.protocol.wire.CoordinatorAction;
 import io.shardfence.protocol.wire.DropCopy;
+import io.shardfence.protocol.wire.OpenMove;
 import io.shardfence.protocol.wire.UpdateJobCommand;
 import org.junit.jupiter.api.Test;
 
@@ -103,6 +104,34 @@ class KeptCopyActionsTest {
     private boolean dropCopy(Copy copy) {
         return script.applyAction(CoordinatorAction.newBuilder()
                         .setDropCopy(DropCopy.newBuilder().setCopyId(copy.getId())))
+                .accepted();
+    }
+
+    @Test
+    void moveOfARunNeedsAndHoldsEachOfItsChunks() {
+        StateScript large = new StateScript(8, 8, 0);
+        large.openMove(2, 2, "");
+        large.runCommand(Commands.createStop("stop"));
+        large.runCommand(Commands.createStartByStopId("start", "stop"));
+
+        assertThat(tryOpenRun(large, 0, 3)).as("chunk 2 has a kept copy").isFalse();
+        assertThat(tryOpenRun(large, 6, 9)).as("shard 1 owns chunk 8").isFalse();
+        assertThat(tryOpenRun(large, 3, 6)).isTrue();
+        assertThat(large.state.copies.getSlotCount()).isOne();
+        large.restoreFromCheckpoint();
+        assertThat(large.tryOpenMove(5, 0, 1, "")).isFalse();
+        assertThat(large.commitMove(2)).isTrue();
+        assertThat(large.getOwners()).startsWith(0, 0, 0, 2, 2, 2, 0, 0);
+        large.closeMove(2);
+        assertThat(large.tryOpenMove(5, 2, 1, "")).isTrue();
+    }
+
+    private static boolean tryOpenRun(StateScript script, int start, int end) {
+        return script.applyAction(CoordinatorAction.newBuilder()
+                        .setOpenMove(OpenMove.newBuilder()
+                                .setChunk(start)
+                                .setExtraChunkCount(end - start - 1)
+                                .setRecipient(2)))
                 .accepted();
     }
 }

@@ -13,6 +13,8 @@ import io.shardfence.protocol.wire.OpenMove;
 import io.shardfence.protocol.wire.OwnershipChange;
 import io.shardfence.protocol.wire.PlacementRule;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SplitActionsTest {
@@ -35,6 +37,50 @@ class SplitActionsTest {
         assertThat(script.state.getMapVersion()).isOne();
         assertThat(script.state.placementRules.describeRules()).isEqualTo(rules);
         assertThat(script.state.history.listChanges(0, "", 10)).isEqualTo(history);
+    }
+
+    /** Pages are stored before, between and after the splits, and some are still unsaved at a split. */
+    @Test
+    void mapEqualsAnArrayAcrossMovesSplitsAndRestarts() {
+        for (int seed = 0; seed < 20; seed++) {
+            Random random = new Random(seed);
+            StateScript large = new StateScript(700, 900, 0);
+            int[] expected =
+                    IntStream.range(0, 1_600).map(chunk -> chunk < 700 ? 0 : 1).toArray();
+            for (int step = 1; step < 40; step++) {
+                if (step % 10 == 0 || step == 21) {
+                    assertThat(large.splitChunks(expected.length)).isTrue();
+                    int[] parents = expected;
+                    expected = IntStream.range(0, 2 * parents.length)
+                            .map(chunk -> parents[chunk / 2])
+                            .toArray();
+                } else {
+                    int chunk = random.nextBoolean() ? expected.length - 1 : random.nextInt(expected.length);
+                    expected[chunk] = (expected[chunk] + 1) % 3;
+                    long moveId = large.openMove(chunk, expected[chunk], "");
+                    large.commitMove(moveId);
+                    large.closeMove(moveId);
+                }
+                if (random.nextInt(4) == 0) {
+                    large.restoreFromCheckpoint();
+                }
+            }
+            assertOwners(large.state.map, expected);
+            large.restoreFromCheckpoint();
+            assertOwners(large.state.map, expected);
+        }
+    }
+
+    private static void assertOwners(ChunkMap map, int[] expected) {
+        assertThat(IntStream.range(0, expected.length).map(map::getOwner).toArray())
+                .isEqualTo(expected);
+        IntStream.range(0, 3)
+                .forEach(shard -> assertThat(IntStream.range(0, map.getChunkCount(shard))
+                                .map(rank -> map.selectChunk(shard, rank))
+                                .toArray())
+                        .isEqualTo(IntStream.range(0, expected.length)
+                                .filter(chunk -> expected[chunk] == shard)
+                                .toArray()));
     }
 
     @Test

@@ -32,6 +32,7 @@ public final class ClusterMetrics {
                 status.getBalanced() ? 1 : 0);
         metrics.addGauge("moves_in_flight", "Moves that hold a slot.", status.getMovesInFlight());
         metrics.addCounter("moves_committed", "Moves committed.", (double) status.getMovesCommitted());
+        metrics.addCounter("moved_chunks", "Chunks of committed moves.", (double) status.getChunksMoved());
         metrics.addCounter("moved_bytes", "Bytes of committed moves.", (double) status.getBytesMoved());
         metrics.addGauge(
                 "backup_age_seconds",

@@ -8,16 +8,18 @@ import io.shardfence.simulator.cluster.Trigger;
 import io.shardfence.simulator.cluster.TriggerDetector;
 import java.util.random.RandomGenerator;
 
-/** The production rules, but the chunks count as oversized at drawn times and steps, whatever their few rows hold. */
+/** The production rules, but the chunks count as oversized at drawn times and steps, whatever their few rows hold. After a split, moves cover runs of chunks. */
 public final class SplitWorkload implements RuleSet {
     private static final int MAX_SPLIT_COUNT = 3;
     private static final double MAX_TRIGGER_CHANCE = 0.05;
 
+    private final int initialChunkCount;
     private final int maxChunkCount;
     private int targetChunkCount;
 
     public SplitWorkload(int initialChunkCount, int maxChunkCount) {
         this.maxChunkCount = Math.min(maxChunkCount, initialChunkCount << MAX_SPLIT_COUNT);
+        this.initialChunkCount = initialChunkCount;
         targetChunkCount = initialChunkCount;
     }
 
@@ -27,6 +29,11 @@ public final class SplitWorkload implements RuleSet {
             @Override
             public boolean exceedsSplitSize(long byteCount, int chunkCount, long splitChunkBytes) {
                 return chunkCount < targetChunkCount;
+            }
+
+            @Override
+            public int getMaxChunksPerMove(int chunkCount) {
+                return chunkCount / initialChunkCount;
             }
         };
     }
