@@ -49,6 +49,8 @@ final class Subcommands {
         CLASS_NAMES.put("repair", "io.shardfence.cli.membership.RepairCommand");
         CLASS_NAMES.put("scrub", "io.shardfence.cli.membership.ScrubCommand");
         CLASS_NAMES.put("upgrade", "io.shardfence.cli.membership.UpgradeCommand");
+        CLASS_NAMES.put("user", "io.shardfence.cli.user.UserCommand");
+        CLASS_NAMES.put("credentials", "io.shardfence.cli.user.CredentialsCommand");
         CLASS_NAMES.put("salvage", "io.shardfence.cli.backup.SalvageCommand");
         CLASS_NAMES.put("step-down", "io.shardfence.cli.membership.StepDownCommand");
         CLASS_NAMES.put("recover", "io.shardfence.cli.membership.RecoverCommand");

@@ -75,6 +75,11 @@ public final class ExportCommand extends ClusterCommand {
         RowSelection selection = selectionOptions.createSelection();
         try (Repository repository = repositoryOptions.openRepository()) {
             BackupManifest manifest = repositoryOptions.readManifestForRestore(repository);
+            recordLocalCommand(
+                    "export",
+                    "backup " + manifest.getBackupId() + " in "
+                            + repository.getAccess().getLocation(),
+                    output.toString());
             BackupExport export = new BackupExport(new BackupReader(repository, manifest), selection);
             if (baseBackupId == null) {
                 return writeRows(export::readRows, selection, manifest);
@@ -87,6 +92,7 @@ public final class ExportCommand extends ClusterCommand {
     @Override
     protected int runCommand(AdminClient admin) throws IOException, InterruptedException {
         RowSelection selection = selectionOptions.createSelection();
+        recordLocalCommand("export", "cluster", output.toString());
         try (ShardfenceClient client = ShardfenceClient.connect(getClusterFile(), getTimeout())) {
             ClusterExport export =
                     new ClusterExport(client, getClusterFile().shards().size(), getTimeout());

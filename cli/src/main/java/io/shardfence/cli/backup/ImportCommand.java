@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -36,6 +37,10 @@ public final class ImportCommand extends ClusterCommand {
 
     @Override
     protected int runCommand(AdminClient admin) throws IOException, InterruptedException {
+        recordLocalCommand(
+                "import",
+                paths.stream().map(Path::toString).collect(Collectors.joining(", ")),
+                overwrite ? "cluster, with --overwrite" : "cluster");
         FileImport.Result result = new FileImport(
                         new LoadJobs(admin, getTimeout(), new JobWatcher(admin, getErr())::awaitResult),
                         overwrite,

@@ -11,6 +11,7 @@ import io.shardfence.cli.support.CliCommand;
 import io.shardfence.cli.support.ClusterOption;
 import io.shardfence.cli.support.CommandIds;
 import io.shardfence.cli.support.Durations;
+import io.shardfence.cli.support.LocalCommandAudit;
 import io.shardfence.cli.support.Text;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.ConfigException;
@@ -60,6 +61,10 @@ abstract class RepositoryJobCommand extends CliCommand {
                 id != null ? id : CommandIds.generateId(job.getSpecCase().name().toLowerCase(Locale.ROOT));
         Optional<JobResult> remoteResult =
                 local || !cluster.isPresent() ? Optional.empty() : runOnServers(repository, jobId, job.build());
+        if (remoteResult.isEmpty() && job.hasPrune() && cluster.isPresent()) {
+            new LocalCommandAudit(cluster::loadClusterFile, this::printNotice)
+                    .recordCommand("prune", repository.getAccess().getLocation(), "");
+        }
         Set<String> notices = ConcurrentHashMap.newKeySet();
         JobResult result = remoteResult.isPresent()
                 ? remoteResult.get()

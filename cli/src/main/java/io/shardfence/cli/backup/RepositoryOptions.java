@@ -5,6 +5,7 @@ import io.shardfence.backup.job.RepositoryAccesses;
 import io.shardfence.backup.repository.BackupsByTime;
 import io.shardfence.backup.repository.Catalog;
 import io.shardfence.backup.repository.Repository;
+import io.shardfence.cli.support.Times;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.protocol.wire.BackupManifest;
 import io.shardfence.protocol.wire.RepositoryAccess;
@@ -76,7 +77,7 @@ class RepositoryOptions {
         BackupManifest readManifestForRestore(Repository repository) throws IOException {
             Catalog catalog = new Catalog(repository);
             if (time != null) {
-                return BackupsByTime.selectBackup(catalog, BackupsByTime.parseTime(time));
+                return BackupsByTime.selectBackup(catalog, Times.parseTime("--as-of", time));
             }
             return catalog.readManifestForRestore(
                     (selectsBackup() ? findBackupId() : catalog.selectDefaultBackupId()).orElse(null));

@@ -29,6 +29,7 @@ public final class SnapshotCommand extends ClusterCommand {
 
     @Override
     protected int runCommand(AdminClient admin) throws IOException, InterruptedException {
+        recordLocalCommand("snapshot", "shard " + shard, output.toString());
         SnapshotInfo snapshot;
         try (SignalGuard unused = new SignalGuard();
                 ShardfenceClient client = ShardfenceClient.connect(getClusterFile(), getTimeout())) {

@@ -77,6 +77,10 @@ final class VolumeRestoreOptions {
                     "Not restored: " + String.join(", ", outcome.getExcludedNodesList())
                             + ". Start each on its volume of these snapshots if that has a marker, and otherwise on an empty directory.");
         }
+        if (outcome.getUsersCount() > 0) {
+            text.add("These users came back; remove again any that were removed later: "
+                    + String.join(", ", outcome.getUsersList()));
+        }
         outcome.getPausedJobsList()
                 .forEach(job ->
                         text.add("Job " + Text.escapeUnprintable(job) + " is paused. Abort it, or resume it with: "

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -94,17 +95,45 @@ public final class InitCommand extends CliCommand {
             description = "For an existing D: issue new node and client certificates for its present hosts.")
     private boolean renewCertificates;
 
+    @Option(
+            names = "--add-ca",
+            description = "For an existing D: add a new CA to ca.crt, and replace ca.key with its key.")
+    private boolean addsAuthority;
+
+    @Option(names = "--remove-old-ca", description = "For an existing D: keep only the CA of ca.key in ca.crt.")
+    private boolean removesOldAuthorities;
+
+    private int changeCredentials(Path path, Consumer<ClusterFile> change, String instructions) {
+        ClusterFile file = ClusterFile.load(path);
+        change.accept(file);
+        printResult(describeCluster(file), () -> instructions);
+        return 0;
+    }
+
     @Override
     public Integer call() {
         Path path = directory.resolve("cluster.yaml");
-        if (renewCertificates) {
-            ClusterFile file = ClusterFile.load(path);
-            CredentialsGenerator.renewCertificates(file);
-            printResult(
-                    describeCluster(file),
-                    () ->
-                            "Renewed the certificates. Copy node.crt and node.key to the nodes and restart them one at a time. Copy client.crt and client.key to the clients.");
-            return 0;
+        if (Stream.of(addsAuthority, renewCertificates, removesOldAuthorities)
+                        .filter(isSet -> isSet)
+                        .count()
+                > 1) {
+            throw new IllegalArgumentException(
+                    "--add-ca, --renew-certificates and --remove-old-ca are separate steps, each followed by `credentials reload`");
+        } else if (addsAuthority) {
+            return changeCredentials(
+                    path,
+                    CredentialsGenerator::addAuthority,
+                    "Added a CA. Copy ca.crt to the nodes and to every client, and run `credentials reload`. Then run `init --renew-certificates`.");
+        } else if (renewCertificates) {
+            return changeCredentials(
+                    path,
+                    CredentialsGenerator::renewCertificates,
+                    "Renewed the certificates. Copy node.crt and node.key to the nodes, and run `credentials reload`. Copy client.crt and client.key to the clients that use them.");
+        } else if (removesOldAuthorities) {
+            return changeCredentials(
+                    path,
+                    CredentialsGenerator::removeOldAuthorities,
+                    "Removed the old CAs. Copy ca.crt to the nodes and to every client, and run `credentials reload`.");
         }
         if (Files.exists(path)) {
             throw new IllegalArgumentException(path + " already exists; choose another --dir");

@@ -19,6 +19,13 @@ final class CoordinatorRecoveryText {
                 + reply.getMapVersion() + ": " + Text.formatCount(reply.getMovesCompleted(), "move") + " completed, "
                 + reply.getMovesAborted() + " aborted."
                 + (reply.getRestoreUnfinished() ? "\nWarning: " + Restores.UNFINISHED_REASON : "")
+                + (reply.getUsersCount() == 0
+                        ? ""
+                        : "\nThese users came back; remove again any that were removed later: "
+                                + String.join(", ", reply.getUsersList()))
+                + (reply.getBackupScheduleSuspended()
+                        ? "\nThe backup schedule is suspended until you run `backup schedule` again."
+                        : "")
                 + "\nEarlier holds, jobs and placement rules have ended, and settings may be outdated. Check them, and then"
                 + " release the stop:\n  " + commandFormatter.apply(HoldText.formatReleaseArguments(reply.getStopId()));
     }

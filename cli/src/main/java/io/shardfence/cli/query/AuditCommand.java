@@ -7,8 +7,10 @@ import io.shardfence.cli.support.ExitCodes;
 import io.shardfence.cli.support.Pages;
 import io.shardfence.cli.support.Table;
 import io.shardfence.cli.support.Text;
+import io.shardfence.cli.support.Times;
 import io.shardfence.httpapi.Json;
 import io.shardfence.httpapi.ProtoTrees;
+import io.shardfence.protocol.wire.AuditQuery;
 import io.shardfence.protocol.wire.AuditRecord;
 import io.shardfence.protocol.wire.AuditReply;
 import io.shardfence.protocol.wire.Command;
@@ -16,13 +18,40 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
+import picocli.CommandLine.Option;
 
 @CommandLine.Command(description = "List every command with its caller and outcome, oldest first.")
 public final class AuditCommand extends ClusterCommand {
+    @Option(names = "--since", paramLabel = "TIME", description = "Only from TIME on, such as 2027-01-10T14:00:00Z.")
+    private @Nullable String since;
+
+    @Option(names = "--until", paramLabel = "TIME", description = "Only before TIME.")
+    private @Nullable String until;
+
+    @Option(
+            names = "--user",
+            paramLabel = "NAME",
+            description = "Only the commands and failed logins of this user or credential file.")
+    private @Nullable String user;
+
     @Override
     protected int runCommand(AdminClient admin) {
-        AuditReply audit =
-                Pages.readAllPages(AuditReply.newBuilder(), admin::getAudit).build();
+        AuditQuery.Builder query = AuditQuery.newBuilder();
+        if (since != null) {
+            query.setSinceUs(Times.parseMicros("--since", since));
+        }
+        if (until != null) {
+            query.setUntilUs(Times.parseMicros("--until", until));
+        }
+        if (user != null && user.isBlank()) {
+            throw new IllegalArgumentException("--user must not be empty");
+        } else if (user != null) {
+            query.setUser(user);
+        }
+        AuditReply audit = Pages.readAllPages(
+                        AuditReply.newBuilder(),
+                        cursor -> admin.queryAudit(query.setCursor(cursor).build()))
+                .build();
         printResult(audit, () -> describeAudit(audit));
         return ExitCodes.OK;
     }

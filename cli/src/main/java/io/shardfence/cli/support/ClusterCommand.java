@@ -38,6 +38,13 @@ public abstract class ClusterCommand extends CliCommand {
         return clusterFile;
     }
 
+    /** See {@link LocalCommandAudit}. It does nothing without a cluster file. */
+    protected final void recordLocalCommand(String name, String source, String destination) {
+        if (cluster.isPresent()) {
+            new LocalCommandAudit(this::getClusterFile, this::printNotice).recordCommand(name, source, destination);
+        }
+    }
+
     protected final Duration getTimeout() {
         return timeout == null ? AdminClient.DEFAULT_TIMEOUT : timeout;
     }

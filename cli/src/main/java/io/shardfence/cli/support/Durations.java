@@ -19,7 +19,7 @@ public final class Durations implements ITypeConverter<Duration> {
     public static final class AllowingZero implements ITypeConverter<Duration> {
         @Override
         public Duration convert(String text) {
-            return parseDuration(text, 0);
+            return text.equals("0") ? Duration.ZERO : parseDuration(text, 0);
         }
     }
 

@@ -45,6 +45,11 @@ class OpenApiTest {
         sendPost(409, "/v1/recover/coordinators", "{}");
         sendPost(200, "/v1/recover/resume-history", "{'id':'resume'}");
         sendPost(409, "/v1/restore/volumes", "{'id':'volumes'}");
+        sendPost(400, "/v1/users", "{'id':'i','name':'ada','role':'admin'}");
+        sendPost(400, "/v1/users/{name}/rotate", "{'id':'i','grace_ms':0}");
+        sendPost(400, "/v1/users/{name}/remove", "{'id':'i'}");
+        sendPost(400, "/v1/credentials/reload", "{}");
+        sendPost(200, "/v1/audit", "{'id':'export','name':'export','source':'cluster'}");
         sendPost(200, "/v1/scrub", "{'id':'scrub'}");
         sendPost(409, "/v1/repair/approve", "{'id':'approve'}");
         sendPost(200, "/v1/upgrade/finalize", "{'id':'finalize'}");

@@ -14,6 +14,7 @@ import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.security.Signature;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.ECPublicKey;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
@@ -51,23 +52,27 @@ record CertificateAuthority(X500Principal name, KeyPair keys) {
     private static final SecureRandom RANDOM = new SecureRandom();
 
     static CertificateAuthority create(String clusterId) throws GeneralSecurityException {
-        return new CertificateAuthority(new X500Principal("CN=" + clusterId + ",O=Shardfence"), createKeys());
+        // Some clients select an issuer by its name alone, so two in one ca.crt must differ.
+        String unit = Long.toHexString(RANDOM.nextLong());
+        return new CertificateAuthority(
+                new X500Principal("CN=" + clusterId + ",OU=" + unit + ",O=Shardfence"), createKeys());
     }
 
     static CertificateAuthority load(Credentials credentials, Path keyPath)
             throws IOException, GeneralSecurityException {
-        X509Certificate certificate = credentials.readCertificate(Credentials.CA_CERTIFICATE);
         try (Reader reader = Files.newBufferedReader(keyPath)) {
             if (!(new PEMParser(reader).readObject() instanceof PrivateKeyInfo keyInfo)) {
                 throw new IOException(keyPath + " is not a PKCS #8 private key");
             }
             PrivateKey key = new JcaPEMKeyConverter().getPrivateKey(keyInfo);
-            if (!isKeyPair(certificate.getPublicKey(), key)) {
-                throw new ConfigException(
-                        keyPath + " is not the key of " + credentials.getFile(Credentials.CA_CERTIFICATE));
+            for (X509Certificate certificate : credentials.readCertificates(Credentials.CA_CERTIFICATE)) {
+                PublicKey publicKey = certificate.getPublicKey();
+                if (publicKey instanceof ECPublicKey && isKeyPair(publicKey, key)) {
+                    return new CertificateAuthority(certificate.getSubjectX500Principal(), new KeyPair(publicKey, key));
+                }
             }
-            return new CertificateAuthority(
-                    certificate.getSubjectX500Principal(), new KeyPair(certificate.getPublicKey(), key));
+            throw new ConfigException(
+                    keyPath + " is not the key of " + credentials.getFile(Credentials.CA_CERTIFICATE));
         }
     }
 
@@ -145,7 +150,7 @@ record CertificateAuthority(X500Principal name, KeyPair keys) {
         return generator.generateKeyPair();
     }
 
-    private static String formatPem(String type, byte[] content) throws IOException {
+    static String formatPem(String type, byte[] content) throws IOException {
         StringWriter text = new StringWriter();
         try (PemWriter writer = new PemWriter(text)) {
             writer.writeObject(new PemObject(type, content));

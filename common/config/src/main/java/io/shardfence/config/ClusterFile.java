@@ -123,6 +123,14 @@ public record ClusterFile(
         return credentialsDirectory == null ? null : new Credentials(path.resolveSibling(credentialsDirectory));
     }
 
+    /** Returns {@code password} as a client sends it. Without credentials it would be ignored, which would hide that the cluster is open. */
+    public String checkPassword(String password) {
+        if (credentialsDirectory == null) {
+            throw new ConfigException(path + " has no credentials_directory, so the cluster takes no password");
+        }
+        return Credentials.checkPassword("password", password);
+    }
+
     /**
      * Returns a copy that also lists {@code node}, whose id the coordinator assigned. A leaving node whose address it
      * takes cannot run any more, and is dropped.

@@ -6,6 +6,7 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509ExtendedTrustManager;
@@ -22,11 +23,13 @@ public class ClusterTrustManager extends X509ExtendedTrustManager {
         this.delegate = delegate;
     }
 
-    public static ClusterTrustManager create(X509Certificate caCertificate) {
+    public static ClusterTrustManager create(List<X509Certificate> caCertificates) {
         try {
             KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
             trustStore.load(null, null);
-            trustStore.setCertificateEntry("ca", caCertificate);
+            for (X509Certificate certificate : caCertificates) {
+                trustStore.setCertificateEntry("ca-" + trustStore.size(), certificate);
+            }
             TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
             factory.init(trustStore);
             return new ClusterTrustManager((X509TrustManager) factory.getTrustManagers()[0]);

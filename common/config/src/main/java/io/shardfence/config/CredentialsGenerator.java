@@ -1,13 +1,14 @@
 package io.shardfence.config;
 
+import io.shardfence.protocol.Users;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
 import java.util.Comparator;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -20,7 +21,6 @@ public final class CredentialsGenerator {
     public static final String CA_KEY = "ca.key";
 
     private static final String CLIENT_SUBJECT = "CN=shardfence-client";
-    private static final int SECRET_BYTES = 32;
 
     /** Keeps the certificate within the JDK's limit of 32 KiB for a handshake message. */
     private static final int MAX_CERTIFICATE_HOSTS = 100;
@@ -49,10 +49,7 @@ public final class CredentialsGenerator {
         }
         for (String name :
                 List.of(Credentials.OPERATOR_TOKEN, Credentials.READ_ONLY_TOKEN, Credentials.RESP_PASSWORD)) {
-            byte[] secret = new byte[SECRET_BYTES];
-            new SecureRandom().nextBytes(secret);
-            DurableFiles.replaceSecretFile(
-                    directory.resolve(name), HexFormat.of().formatHex(secret) + "\n");
+            DurableFiles.replaceSecretFile(directory.resolve(name), Users.generatePassword(new SecureRandom()) + "\n");
         }
     }
 
@@ -64,6 +61,50 @@ public final class CredentialsGenerator {
         } catch (IOException | GeneralSecurityException e) {
             throw new ConfigException("cannot renew the certificates in " + credentials.directory() + ": " + e, e);
         }
+    }
+
+    /** Adds a new CA to ca.crt, and replaces ca.key with its key. The earlier key is not needed, and may be lost. */
+    public static void addAuthority(ClusterFile file) {
+        Credentials credentials = getCredentials(file);
+        try {
+            CertificateAuthority.PemPair root =
+                    CertificateAuthority.create(file.clusterId()).issueRootCertificate();
+            writeAuthorities(credentials, credentials.readCertificates(Credentials.CA_CERTIFICATE), root.certificate());
+            DurableFiles.replaceSecretFile(file.path().resolveSibling(CA_KEY), root.key());
+        } catch (IOException | GeneralSecurityException e) {
+            throw new ConfigException("cannot add a CA in " + credentials.directory() + ": " + e, e);
+        }
+    }
+
+    /** Leaves only the CA of ca.key in ca.crt, provided that it has issued the node certificate. */
+    public static void removeOldAuthorities(ClusterFile file) {
+        Credentials credentials = getCredentials(file);
+        try {
+            CertificateAuthority authority = CertificateAuthority.load(credentials, findCaKey(file));
+            if (!credentials
+                    .readCertificate(Credentials.NODE_CERTIFICATE)
+                    .getIssuerX500Principal()
+                    .equals(authority.name())) {
+                throw new ConfigException(credentials.getFile(Credentials.NODE_CERTIFICATE)
+                        + " is from an old CA; run `init --renew-certificates` first");
+            }
+            List<X509Certificate> current = credentials.readCertificates(Credentials.CA_CERTIFICATE).stream()
+                    .filter(certificate ->
+                            certificate.getPublicKey().equals(authority.keys().getPublic()))
+                    .toList();
+            writeAuthorities(credentials, current, "");
+        } catch (IOException | GeneralSecurityException e) {
+            throw new ConfigException("cannot remove the old CAs in " + credentials.directory() + ": " + e, e);
+        }
+    }
+
+    private static void writeAuthorities(Credentials credentials, List<X509Certificate> certificates, String addedPem)
+            throws GeneralSecurityException, IOException {
+        StringBuilder text = new StringBuilder();
+        for (X509Certificate certificate : certificates) {
+            text.append(CertificateAuthority.formatPem("CERTIFICATE", certificate.getEncoded()));
+        }
+        DurableFiles.replaceSecretFile(credentials.getFile(Credentials.CA_CERTIFICATE), text + addedPem);
     }
 
     /** Version 0.1.0 wrote the key into the credentials directory. */

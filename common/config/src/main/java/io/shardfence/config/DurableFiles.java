@@ -41,7 +41,7 @@ public final class DurableFiles {
     }
 
     /** As {@link #replaceFile}, but only its owner may read a file that did not exist. */
-    static void replaceSecretFile(Path path, String text) {
+    public static void replaceSecretFile(Path path, String text) {
         writeAndRename(path, text, true);
     }
 

@@ -22,6 +22,7 @@ public final class HttpApi {
     public static final PathTemplate OPENAPI_PATH = new PathTemplate("/v1/openapi.json");
     public static final PathTemplate NODE_PATH = new PathTemplate("/v1/node");
     public static final PathTemplate RECOVER_PATH = new PathTemplate("/v1/recover");
+    public static final PathTemplate RELOAD_CREDENTIALS_PATH = new PathTemplate("/v1/credentials/reload");
     public static final PathTemplate SHARD_CHUNKS_PATH = new PathTemplate("/v1/shards/{shard}/chunks");
 
     private HttpApi() {}

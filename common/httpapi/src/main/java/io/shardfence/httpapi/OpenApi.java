@@ -14,6 +14,7 @@ import io.shardfence.protocol.wire.HealthReply;
 import io.shardfence.protocol.wire.NodeReply;
 import io.shardfence.protocol.wire.RecoverReply;
 import io.shardfence.protocol.wire.RecoverRequest;
+import io.shardfence.protocol.wire.ReloadCredentialsReply;
 import io.shardfence.protocol.wire.ShardChunksQuery;
 import io.shardfence.protocol.wire.ShardChunksReply;
 import java.util.ArrayList;
@@ -48,6 +49,12 @@ public final class OpenApi {
                 "recover",
                 RecoverRequest.getDescriptor().getFields(),
                 RecoverReply.getDescriptor());
+        api.addNodeOperation(
+                "POST",
+                HttpApi.RELOAD_CREDENTIALS_PATH,
+                "reload_credentials",
+                List.of(),
+                ReloadCredentialsReply.getDescriptor());
         List.of(BackupOperation.values()).forEach(api::addBackupOperation);
         return createObject(
                 "openapi", "3.1.0",

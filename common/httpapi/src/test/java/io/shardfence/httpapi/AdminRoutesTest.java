@@ -49,7 +49,13 @@ class AdminRoutesTest {
     void everyCommandAndQueryHasARoute() {
         Stream<String> commands = getKinds(Command.getDescriptor())
                 // Nodes write these audit records themselves.
-                .filter(kind -> !Set.of("step_down", "trust_disks", "begin_backup_operation", "end_backup_operation")
+                .filter(kind -> !Set.of(
+                                "step_down",
+                                "trust_disks",
+                                "begin_backup_operation",
+                                "end_backup_operation",
+                                "failed_logins",
+                                "reload_credentials")
                         .contains(kind))
                 .map(kind -> "command." + kind);
         Stream<String> queries = getKinds(AdminRequest.getDescriptor()).filter(kind -> !kind.equals("command"));

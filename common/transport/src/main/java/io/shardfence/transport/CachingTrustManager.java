@@ -5,6 +5,7 @@ import io.shardfence.config.ClusterTrustManager;
 import java.nio.ByteBuffer;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.SSLEngine;
@@ -24,8 +25,8 @@ final class CachingTrustManager extends ClusterTrustManager implements Resumable
         super(delegate);
     }
 
-    static CachingTrustManager createForAuthority(X509Certificate caCertificate) {
-        return new CachingTrustManager(ClusterTrustManager.create(caCertificate));
+    static CachingTrustManager createForAuthorities(List<X509Certificate> caCertificates) {
+        return new CachingTrustManager(ClusterTrustManager.create(caCertificates));
     }
 
     @Override

@@ -12,7 +12,6 @@ import io.shardfence.transport.MemoryBudget.ClientWait;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.util.ArrayDeque;
-import org.jspecify.annotations.Nullable;
 
 /** Decodes the requests of one client connection, in its turns and within the memory budget. */
 final class ClientInput {
@@ -26,7 +25,7 @@ final class ClientInput {
     private final PeerNetwork network;
     private final Channel channel;
     private final Link link;
-    private final @Nullable ClientRefusal refusal;
+    private final ClientAccess access;
     private final MemoryBudget.Account account;
     private final FrameDecoder decoder = new FrameDecoder(byte[]::new);
     private final ArrayDeque<ByteBuf> buffers = new ArrayDeque<>();
@@ -36,8 +35,8 @@ final class ClientInput {
     private boolean awaitingBudget;
     private boolean closed;
 
-    ClientInput(PeerNetwork network, Connection connection, Link link, @Nullable ClientRefusal refusal) {
-        this.refusal = refusal;
+    ClientInput(PeerNetwork network, Connection connection, Link link, ClientAccess access) {
+        this.access = access;
         this.network = network;
         this.channel = connection.getChannel();
         this.link = link;
@@ -117,12 +116,9 @@ final class ClientInput {
     }
 
     private void handleRequest(Envelope request) {
-        if (refusal == null) {
-            network.deliverMessage(link.getPeer(), request);
-        } else if (request.hasDataRequest()) {
-            network.send(link.getPeer(), Lane.DATA, refusal.createReply(request.getDataRequest()));
-        } else if (request.hasShardQuery()) {
-            network.send(link.getPeer(), Lane.DATA, refusal.createReply(request.getShardQuery()));
+        Envelope permitted = access.filterRequest(request, reply -> network.send(link.getPeer(), Lane.DATA, reply));
+        if (permitted != null) {
+            network.deliverMessage(link.getPeer(), permitted);
         }
     }
 

@@ -1,9 +1,12 @@
 package io.shardfence.transport;
 
+import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.DataReply;
 import io.shardfence.protocol.wire.DataRequest;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.Operation;
+import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.ShardQuery;
 import io.shardfence.protocol.wire.ShardQueryReply;
@@ -17,7 +20,18 @@ record ClientRefusal(ResultCode code, String reason) {
         return Envelope.newBuilder()
                 .setShardQueryReply(ShardQueryReply.newBuilder()
                         .setRequestId(query.getRequestId())
-                        .setCode(code))
+                        .setCode(code)
+                        .setRefusal(reason))
+                .build();
+    }
+
+    Envelope createReply(AdminRequest request) {
+        Outcome outcome = code == ResultCode.RESULT_CODE_INVALID
+                ? Outcomes.createRejected(reason)
+                : Outcomes.createRetryable(reason);
+        return Envelope.newBuilder()
+                .setAdminReply(
+                        Outcomes.createFailure(request, outcome).toBuilder().setRequestId(request.getRequestId()))
                 .build();
     }
 

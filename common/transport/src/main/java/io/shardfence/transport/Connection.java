@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class Connection extends ChannelInboundHandlerAdapter {
     static final long HANDSHAKE_TIMEOUT_MS = 15_000;
 
+    /** Until then the client's requests get the reason. Its next connection may have another password. */
+    private static final long FAILED_LOGIN_TIMEOUT_MS = 1_000;
+
     private final PeerNetwork network;
     private final Channel channel;
     private final FrameDecoder decoder;
@@ -304,8 +307,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
         Hello reply = network.createHello(hello.lane(), 0);
         sendHello(refusesOperations ? reply.withVersion(hello.version()) : reply);
         network.validateHello(hello, channel, 0);
+        ClientAccess access =
+                refusal == null ? network.authenticateClient(hello, channel) : new ClientAccess.Denied(refusal);
         if (refusal == null) {
             handshakeTimer.cancel();
+            if (access instanceof ClientAccess.Denied) {
+                network.getScheduler().schedule(FAILED_LOGIN_TIMEOUT_MS, this::close);
+            }
         } else if (refusesOperations) {
             // The handshake timer closes the connection, so that the client's next one can be admitted.
             network.reportConnectionError(channel, new ProtocolException(refusal.reason()));
@@ -314,7 +322,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
         established = true;
         link = network.getInboundLink(hello);
-        clientInput = new ClientInput(network, this, link, refusal);
+        clientInput = new ClientInput(network, this, link, access);
         link.setByteCounter(clientInput::addReplyBytes);
         link.adoptConnection(this);
     }

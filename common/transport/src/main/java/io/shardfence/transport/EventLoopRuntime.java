@@ -50,12 +50,17 @@ public final class EventLoopRuntime implements Executor, AutoCloseable {
     private final SlicedExecutor routerTasks;
     private final Environment environment;
     private final SocketBudget sockets;
+    private final @Nullable PeerSecurity security;
     private final Consumer<Throwable> onFailure;
 
-    private EventLoopRuntime(ClusterFile file, int nodeId, ProcessId process, Consumer<Throwable> onFailure) {
+    private EventLoopRuntime(
+            ClusterFile file,
+            int nodeId,
+            ProcessId process,
+            @Nullable PeerSecurity tls,
+            Consumer<Throwable> onFailure) {
         this.onFailure = onFailure;
-        Credentials credentials = file.getCredentials();
-        TlsContexts tls = credentials == null ? null : new TlsContexts(credentials, nodeId != 0);
+        security = tls;
         sockets = nodeId == 0 ? SocketBudget.createUnlimited() : new SocketBudget(DescriptorLimits.readProcessLimits());
         List<NodeInfo> fileNodes = file.toSpec().getTopology().getNodesList();
         Function<Boolean, PeerNetwork> networkFactory = carriesTables -> {
@@ -96,15 +101,38 @@ public final class EventLoopRuntime implements Executor, AutoCloseable {
 
     /** Creates the runtime of a process that is not a node. It knows the addresses in {@code file}. */
     public static EventLoopRuntime createClient(ClusterFile file, Consumer<Throwable> onFailure) {
-        return new EventLoopRuntime(file, 0, ProcessId.NONE, onFailure);
+        return createClient(file, null, onFailure);
+    }
+
+    /** {@code password} replaces the credential that the environment or the credentials directory has. */
+    public static EventLoopRuntime createClient(
+            ClusterFile file, @Nullable String password, Consumer<Throwable> onFailure) {
+        Credentials credentials = file.getCredentials();
+        return new EventLoopRuntime(
+                file,
+                0,
+                ProcessId.NONE,
+                credentials == null ? null : ClientSecurity.create(credentials, password),
+                onFailure);
+    }
+
+    /** Makes a client use {@code password} for the connections that open later. */
+    public void setPassword(String password) {
+        if (security instanceof ClientSecurity client) {
+            client.setPassword(password);
+        }
     }
 
     /** Creates the runtime of a node, which accepts peers after {@link #listenForPeers}. */
     public static EventLoopRuntime createNode(
-            ClusterFile file, NodeEntry node, boolean hasSoleReplicas, Consumer<Throwable> onFailure) {
+            ClusterFile file,
+            NodeEntry node,
+            boolean hasSoleReplicas,
+            @Nullable NodeSecurity security,
+            Consumer<Throwable> onFailure) {
         ProcessId process = new ProcessId(
                 new SecureRandom().nextLong(), (node.host() + ":" + node.peerPort()).hashCode(), hasSoleReplicas);
-        return new EventLoopRuntime(file, node.id(), process, onFailure);
+        return new EventLoopRuntime(file, node.id(), process, security, onFailure);
     }
 
     public Environment getEnvironment() {
@@ -199,6 +227,9 @@ public final class EventLoopRuntime implements Executor, AutoCloseable {
     @Override
     public void close() {
         scheduler.stop();
+        if (security != null) {
+            security.close();
+        }
         // The other loops end first, because they pass tasks to the main loop.
         for (int index = groups.size() - 1; index >= 0; index--) {
             var termination = groups.get(index).shutdownGracefully(0, CLOSE_TIMEOUT_MS, TimeUnit.MILLISECONDS);

@@ -17,7 +17,7 @@ record Hello(int version, String clusterId, Lane lane, int sourceId, int targetI
     /** The layout of this frame. A later cluster version leaves it as it is, and announces itself in {@code fields}. */
     static final int VERSION = 8;
 
-    static final int MAX_BYTES = 512;
+    static final int MAX_BYTES = 9 << 10;
 
     private static final int MAGIC = 0x53464e43; // "SFNC"
     private static final int FIXED_BYTES = 20;
@@ -63,6 +63,16 @@ record Hello(int version, String clusterId, Lane lane, int sourceId, int targetI
                 .setStartId(process.startId())
                 .setAddressHash(process.addressHash())
                 .setHasSoleReplicas(process.hasSoleReplicas()));
+    }
+
+    Hello withPassword(String password) {
+        return withFields(fields.toBuilder().setPassword(password));
+    }
+
+    /** Omits the password. */
+    @Override
+    public String toString() {
+        return "Hello[" + clusterId + ", " + lane + ", " + sourceId + " to " + targetId + "]";
     }
 
     Hello withKind(Kind kind) {

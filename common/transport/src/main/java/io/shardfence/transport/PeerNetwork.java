@@ -54,7 +54,7 @@ final class PeerNetwork implements Network {
     private final String clusterId;
     private final int nodeId;
     private final ProcessId process;
-    private final @Nullable TlsContexts tls;
+    private final @Nullable PeerSecurity tls;
     private final SocketBudget sockets;
     /** Whether this instance has {@link Lane#TABLE} alone, or all other lanes. */
     private final boolean carriesTables;
@@ -83,7 +83,7 @@ final class PeerNetwork implements Network {
             String clusterId,
             int nodeId,
             ProcessId process,
-            @Nullable TlsContexts tls,
+            @Nullable PeerSecurity tls,
             SocketBudget sockets,
             boolean carriesTables) {
         this.eventLoop = eventLoop;
@@ -274,6 +274,7 @@ final class PeerNetwork implements Network {
     Hello createHello(Lane lane, int targetId) {
         return new Hello(clusterId, lane, nodeId, targetId)
                 .withProcess(process)
+                .withPassword(tls == null ? "" : tls.getPassword())
                 .withHistoryStatus(historyStatus)
                 .withClusterVersions(versionCheck.supported(), versionCheck.activeVersion());
     }
@@ -337,6 +338,10 @@ final class PeerNetwork implements Network {
             return new ClientRefusal(ResultCode.RESULT_CODE_OVERLOADED, "clients are limited to " + limit);
         }
         return null;
+    }
+
+    ClientAccess authenticateClient(Hello hello, Channel channel) {
+        return tls == null ? ClientAccess.UNRESTRICTED : tls.authenticateClient(hello, channel);
     }
 
     void admitNode(Channel channel) {

@@ -1,6 +1,8 @@
 package io.shardfence.transport;
 
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslContext;
@@ -11,8 +13,10 @@ import io.shardfence.config.ConfigException;
 import io.shardfence.config.Credentials;
 import java.io.File;
 import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Objects;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
@@ -20,19 +24,26 @@ import org.jspecify.annotations.Nullable;
 /** Mutual TLS between peers, and server-only TLS for HTTP and RESP. Netty uses BoringSSL where it is available. */
 public final class TlsContexts {
     private static final String PEER_PROTOCOL = "TLSv1.3";
+    private static final String TLS_13_AUTH_TYPE = "UNKNOWN";
 
+    private final CachingTrustManager trustManager;
     private final SslContext outboundContext;
     private final @Nullable SslContext inboundContext;
 
-    TlsContexts(Credentials credentials, boolean isNode) {
-        String certificateName = isNode ? Credentials.NODE_CERTIFICATE : Credentials.CLIENT_CERTIFICATE;
-        checkValidity(credentials, certificateName);
-        File certificate = credentials.getFile(certificateName).toFile();
-        File key = credentials
-                .getFile(isNode ? Credentials.NODE_KEY : Credentials.CLIENT_KEY)
-                .toFile();
-        CachingTrustManager trustManager =
-                CachingTrustManager.createForAuthority(credentials.readCertificate(Credentials.CA_CERTIFICATE));
+    /** A client with a password presents no certificate. */
+    TlsContexts(Credentials credentials, boolean isNode, boolean hasCertificate) {
+        File certificate = null;
+        File key = null;
+        if (hasCertificate) {
+            String certificateName = isNode ? Credentials.NODE_CERTIFICATE : Credentials.CLIENT_CERTIFICATE;
+            checkValidity(credentials, certificateName);
+            certificate = credentials.getFile(certificateName).toFile();
+            key = credentials
+                    .getFile(isNode ? Credentials.NODE_KEY : Credentials.CLIENT_KEY)
+                    .toFile();
+        }
+        trustManager =
+                CachingTrustManager.createForAuthorities(credentials.readCertificates(Credentials.CA_CERTIFICATE));
         // The private CA and the node id in the handshake identify a peer, whatever its address.
         outboundContext = buildContext(SslContextBuilder.forClient()
                 .keyManager(certificate, key)
@@ -42,7 +53,7 @@ public final class TlsContexts {
         inboundContext = isNode
                 ? buildContext(SslContextBuilder.forServer(certificate, key)
                         .trustManager(trustManager)
-                        .clientAuth(ClientAuth.REQUIRE)
+                        .clientAuth(ClientAuth.OPTIONAL)
                         .protocols(PEER_PROTOCOL))
                 : null;
     }
@@ -72,9 +83,68 @@ public final class TlsContexts {
         return handler;
     }
 
-    static boolean hasNodeCertificate(Channel channel) throws SSLPeerUnverifiedException {
-        SslHandler handler = channel.pipeline().get(SslHandler.class);
-        return handler.engine().getSession().getPeerPrincipal().getName().equals(Credentials.NODE_SUBJECT);
+    static boolean hasNodeCertificate(Channel channel) {
+        X509Certificate[] chain = getPeerChain(channel.pipeline().get(SslHandler.class));
+        return chain.length > 0 && chain[0].getSubjectX500Principal().getName().equals(Credentials.NODE_SUBJECT);
+    }
+
+    /** It is empty for a client that has presented no certificate. */
+    static X509Certificate[] getPeerChain(SslHandler handler) {
+        try {
+            return Stream.of(handler.engine().getSession().getPeerCertificates())
+                    .map(X509Certificate.class::cast)
+                    .toArray(X509Certificate[]::new);
+        } catch (SSLPeerUnverifiedException e) {
+            return new X509Certificate[0];
+        }
+    }
+
+    /** Returns whether the certificate of an earlier handshake, if it had one, would pass a new one. */
+    boolean trustsPeer(SslHandler handler) {
+        X509Certificate[] chain = getPeerChain(handler);
+        try {
+            if (chain.length > 0 && handler.engine().getUseClientMode()) {
+                trustManager.checkServerTrusted(chain, TLS_13_AUTH_TYPE);
+            } else if (chain.length > 0) {
+                trustManager.checkClientTrusted(chain, TLS_13_AUTH_TYPE);
+            }
+            return true;
+        } catch (CertificateException e) {
+            return false;
+        }
+    }
+
+    /** Connects a node to itself, which fails unless its key fits its certificate, and ca.crt has the issuer. */
+    void checkHandshake() {
+        try {
+            runHandshake(
+                    outboundContext.newHandler(ByteBufAllocator.DEFAULT),
+                    Objects.requireNonNull(inboundContext).newHandler(ByteBufAllocator.DEFAULT));
+        } catch (RuntimeException e) {
+            throw new ConfigException(
+                    "node.crt must fit node.key, and ca.crt must have its issuer: " + describeError(e), e);
+        }
+    }
+
+    /** Runs one handshake in memory, and throws if it fails. */
+    public static void runHandshake(SslHandler clientHandler, SslHandler serverHandler) {
+        EmbeddedChannel client = new EmbeddedChannel(clientHandler);
+        EmbeddedChannel server = new EmbeddedChannel(serverHandler);
+        try {
+            while (!client.outboundMessages().isEmpty()) {
+                forwardOutput(client, server);
+                forwardOutput(server, client);
+            }
+        } finally {
+            client.finishAndReleaseAll();
+            server.finishAndReleaseAll();
+        }
+    }
+
+    private static void forwardOutput(EmbeddedChannel sender, EmbeddedChannel receiver) {
+        for (Object buffer = sender.readOutbound(); buffer != null; buffer = sender.readOutbound()) {
+            receiver.writeInbound(buffer);
+        }
     }
 
     /** Netty's message for plaintext input may quote that input, which could hold a secret. */

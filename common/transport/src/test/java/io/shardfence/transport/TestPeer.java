@@ -33,7 +33,12 @@ final class TestPeer implements Endpoint, AutoCloseable {
     TestPeer(ClusterFile file, int nodeId) {
         runtime = nodeId == 0
                 ? EventLoopRuntime.createClient(file, failures::add)
-                : EventLoopRuntime.createNode(file, file.nodes().get(nodeId - 1), false, failures::add);
+                : EventLoopRuntime.createNode(
+                        file,
+                        file.nodes().get(nodeId - 1),
+                        false,
+                        file.getCredentials() == null ? null : new NodeSecurity(file.getCredentials()),
+                        failures::add);
         runtime.addEndpoint(this);
         if (nodeId != 0) {
             runtime.getEnvironment().transferThread().addEndpoint(this);

@@ -22,10 +22,14 @@ public final class TopologyDeltas {
         TopologyDelta.Builder delta = TopologyDelta.newBuilder()
                 .setBaseVersion(base.getVersion())
                 .setBaseLeadershipId(base.getLeadershipId())
+                .setKeepsUserTable(next.hasUserTable() && next.getUserTable().equals(base.getUserTable()))
                 .setKeepsDiskSizes(next.getDiskSizesList().equals(base.getDiskSizesList()));
         Topology.Builder changes = next.toBuilder().clearNodes().clearShards();
         if (delta.getKeepsDiskSizes()) {
             changes.clearDiskSizes();
+        }
+        if (delta.getKeepsUserTable()) {
+            changes.clearUserTable();
         }
         base.getJoinIdsMap().keySet().forEach(changes::removeJoinIds);
         Map<Integer, NodeInfo> baseNodes = indexNodes(base);
@@ -98,6 +102,9 @@ public final class TopologyDeltas {
         }
         if (delta.getKeepsDiskSizes()) {
             next.addAllDiskSizes(base.getDiskSizesList());
+        }
+        if (delta.getKeepsUserTable()) {
+            next.setUserTable(base.getUserTable());
         }
         return next.build();
     }

@@ -140,7 +140,12 @@ final class ShardQueries {
                 case RESULT_CODE_RESTORE_FENCE -> failCall(reply.getCode(), Restores.describeRefusal(restoreToken));
                 case RESULT_CODE_REPLICAS_DIFFER ->
                     failCall(ResultCode.RESULT_CODE_UNAVAILABLE, Disputes.describeRefusal(reply.getCode()));
-                case RESULT_CODE_INVALID -> failCall(reply.getCode(), "refused the query as invalid");
+                case RESULT_CODE_INVALID ->
+                    failCall(
+                            reply.getCode(),
+                            reply.getRefusal().isEmpty()
+                                    ? "refused the query as invalid"
+                                    : "refused the query: " + reply.getRefusal());
                 case RESULT_CODE_SNAPSHOT_EXPIRED -> failCall(reply.getCode(), "no longer has the open snapshot");
                 default -> {
                     if (peer == node) {

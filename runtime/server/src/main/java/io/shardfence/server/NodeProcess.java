@@ -169,7 +169,8 @@ public final class NodeProcess {
         var logStore = CompletableFuture.supplyAsync(() -> directory.openLogStore(logicExecutor), newThread);
         var stateStore = CompletableFuture.supplyAsync(() -> directory.openStateStore(logicExecutor), newThread);
         boolean hasSoleReplicas = node.role() == NodeEntry.Role.SERVER && groupSizeFile.getGroupSize() == 1;
-        EventLoopRuntime runtime = EventLoopRuntime.createNode(file, node, hasSoleReplicas, this::haltOnFailure);
+        EventLoopRuntime runtime = EventLoopRuntime.createNode(
+                file, node, hasSoleReplicas, security == null ? null : security.getPeerSecurity(), this::haltOnFailure);
         runtimeFuture.complete(runtime);
 
         NodeContext context = runtime.callOnEventLoop(
@@ -216,6 +217,8 @@ public final class NodeProcess {
                 runtime);
         ClusterClient client = new ClusterClient(env, spec.getTopology());
         runtime.addEndpoint(client);
+        Consumer<Topology> userListener =
+                security == null ? topology -> {} : startUserTableKeeper(runtime, directory, security);
         if (node.role() == NodeEntry.Role.SERVER) {
             SavedRowFiles savedRows = new SavedRowFiles(
                     directory.getPath().resolve("saved-rows"),
@@ -238,6 +241,7 @@ public final class NodeProcess {
             server.setTopologyListener(topology -> {
                 client.setTopology(topology);
                 clients.setTopology(topology);
+                userListener.accept(topology);
                 groupSize.onTopology(topology);
             });
             Workers workers = workersFactory.apply(runtime);
@@ -278,6 +282,7 @@ public final class NodeProcess {
         coordinator.setTopologyListener(topology -> {
             client.setTopology(topology);
             groupSize.onTopology(topology);
+            userListener.accept(topology);
             formed.complete(null);
         });
         runtime.addEndpoint(coordinator);
@@ -295,6 +300,19 @@ public final class NodeProcess {
                 coordinator::getTopology,
                 env.version(),
                 security);
+    }
+
+    private Consumer<Topology> startUserTableKeeper(
+            EventLoopRuntime runtime, DataDirectory directory, ListenerSecurity security) {
+        UserTableKeeper keeper = new UserTableKeeper(
+                runtime.getEnvironment(),
+                security.getAuthenticator(),
+                directory.getPath(),
+                file.toSpec().getTopology(),
+                Executors.newSingleThreadExecutor(task -> new Thread(task, "shardfence-users")));
+        runtime.addEndpoint(keeper);
+        keeper.start();
+        return keeper::onTopology;
     }
 
     private void watchClusterFile(Executor logicExecutor, Consumer<List<NodeInfo>> listener) {
@@ -321,7 +339,7 @@ public final class NodeProcess {
                         Objects.requireNonNull(context.serverNode()).getRouterLatencies(),
                         Objects.requireNonNull(routerClients),
                         RespServer.getConfiguredThreadCount(),
-                        security == null ? null : security.respPassword()));
+                        security == null ? null : security.getAuthenticator()));
         Channel serverChannel = context.bindDispatcher(
                 context.node().respPort(), ListenerSecurity::respSslContext, server::dispatchConnection);
         RespServer.configureListener(serverChannel);

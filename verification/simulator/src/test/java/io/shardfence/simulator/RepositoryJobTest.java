@@ -10,6 +10,7 @@ import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.env.Tracer;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.AuditQuery;
 import io.shardfence.protocol.wire.BackupScheduleState;
 import io.shardfence.protocol.wire.BackupSpec;
 import io.shardfence.protocol.wire.BeginRepositoryJobCommand;
@@ -359,7 +360,10 @@ class RepositoryJobTest {
                 reply -> reply.getJobs().getJobsList().stream().map(Job::getId).toList(),
                 reply -> reply.getJobs().getNext());
         List<String> commandIds = listIds(
-                page -> AdminRequest.newBuilder().setAudit(page),
+                page -> AdminRequest.newBuilder()
+                        .setAudit(AuditQuery.newBuilder()
+                                .setCursor(page.getCursor())
+                                .setLimit(page.getLimit())),
                 reply -> reply.getAudit().getCommandsList().stream()
                         .map(record -> record.getCommand().getId())
                         .toList(),

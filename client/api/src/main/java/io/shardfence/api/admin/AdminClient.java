@@ -10,6 +10,7 @@ import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.wire.AbortCommand;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.AuditQuery;
 import io.shardfence.protocol.wire.AuditReply;
 import io.shardfence.protocol.wire.CanRestartDomainQuery;
 import io.shardfence.protocol.wire.CanRestartQuery;
@@ -37,6 +38,7 @@ import io.shardfence.protocol.wire.PlanReply;
 import io.shardfence.protocol.wire.RecoverCoordinatorsReply;
 import io.shardfence.protocol.wire.RecoverCoordinatorsRequest;
 import io.shardfence.protocol.wire.RecoverReply;
+import io.shardfence.protocol.wire.ReloadCredentialsReply;
 import io.shardfence.protocol.wire.RepositorySecrets;
 import io.shardfence.protocol.wire.ReshardCommand;
 import io.shardfence.protocol.wire.RestoreVolumesCommand;
@@ -58,6 +60,8 @@ import io.shardfence.protocol.wire.Topology;
 import io.shardfence.protocol.wire.TopologyQuery;
 import io.shardfence.protocol.wire.UpgradeQuery;
 import io.shardfence.protocol.wire.UpgradeReply;
+import io.shardfence.protocol.wire.UsersQuery;
+import io.shardfence.protocol.wire.UsersReply;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -65,6 +69,7 @@ import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The operator API, over HTTP or HTTPS. Thread-safe. Every method blocks, retries across the coordinators and returns
@@ -104,8 +109,17 @@ public final class AdminClient implements AutoCloseable {
 
     /** Reads the credentials, if any. Connections open with the first request. */
     public static AdminClient connect(ClusterFile clusterFile) {
+        return createClient(clusterFile, null);
+    }
+
+    /** Logs in with a user's {@code password}. The credentials directory then needs only {@code ca.crt}. */
+    public static AdminClient connect(ClusterFile clusterFile, String password) {
+        return createClient(clusterFile, clusterFile.checkPassword(password));
+    }
+
+    private static AdminClient createClient(ClusterFile clusterFile, @Nullable String password) {
         return new AdminClient(
-                new HttpConnector(clusterFile),
+                new HttpConnector(clusterFile, password),
                 Executors.newCachedThreadPool(AdminClient::createThread),
                 new NodeRotation(
                         clusterFile.getNodes(NodeEntry.Role.COORDINATOR),
@@ -209,7 +223,7 @@ public final class AdminClient implements AutoCloseable {
         return executeCommand(Command.newBuilder().setId(id).setAbort(abort).build());
     }
 
-    /** Executes any command. The caller in the audit log is the user's name unless {@code command} sets one. */
+    /** Executes any command. Its caller defaults to the account's name, and counts only if the credential names no user. */
     public CommandReply executeCommand(Command command) {
         return executeCommand(command, AdminRequest.newBuilder());
     }
@@ -346,8 +360,27 @@ public final class AdminClient implements AutoCloseable {
 
     /** Returns one page. {@code cursor} is empty, or the {@code next} of the previous page. */
     public AuditReply getAudit(String cursor) {
-        PageQuery.Builder query = PageQuery.newBuilder().setCursor(cursor);
+        return queryAudit(AuditQuery.newBuilder().setCursor(cursor).build());
+    }
+
+    public AuditReply queryAudit(AuditQuery query) {
         return runQuery(AdminRequest.newBuilder().setAudit(query)).getAudit();
+    }
+
+    public UsersReply getUsers() {
+        return runQuery(AdminRequest.newBuilder().setUsers(UsersQuery.getDefaultInstance()))
+                .getUsers();
+    }
+
+    /** Makes {@code node} read its credential files again. It needs no quorum. */
+    public ReloadCredentialsReply reloadCredentials(NodeEntry node) {
+        return (ReloadCredentialsReply) runExchange(
+                new NodeRotation(List.of(node)),
+                new MessageExchange(
+                        "POST",
+                        HttpApi.RELOAD_CREDENTIALS_PATH,
+                        Map.of(),
+                        ReloadCredentialsReply.getDefaultInstance()));
     }
 
     public RulesReply getRules() {

@@ -1,6 +1,7 @@
 package io.shardfence.api.admin;
 
 import io.shardfence.config.ClusterFile;
+import io.shardfence.config.ConfigException;
 import io.shardfence.config.Credentials;
 import io.shardfence.config.NodeEntry;
 import io.shardfence.httpapi.HttpApi;
@@ -13,7 +14,9 @@ import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URL;
 import java.nio.charset.StandardCharsets;
+import java.util.Objects;
 import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +25,8 @@ final class HttpConnector {
     private static final int HTTP_MISDIRECTED_REQUEST = 421;
 
     private final String clusterId;
-    private final @Nullable SSLSocketFactory socketFactory;
+    private final @Nullable Credentials credentials;
+    private volatile @Nullable SSLSocketFactory socketFactory;
     private final @Nullable String token;
 
     /** {@code leaderId} is 0 if the node named no leader, and {@code historyId} if it named no history. */
@@ -38,13 +42,13 @@ final class HttpConnector {
         }
     }
 
-    HttpConnector(ClusterFile clusterFile) {
+    HttpConnector(ClusterFile clusterFile, @Nullable String password) {
         clusterId = clusterFile.clusterId();
-        Credentials credentials = clusterFile.getCredentials();
+        credentials = clusterFile.getCredentials();
         socketFactory = credentials == null
                 ? null
                 : credentials.createClientSslContext().getSocketFactory();
-        token = credentials == null ? null : readToken(credentials);
+        token = credentials == null || password != null ? password : readToken(credentials);
     }
 
     Response sendRequest(NodeEntry node, HttpCall call, boolean isIdempotent, int timeoutMs) throws IOException {
@@ -88,10 +92,23 @@ final class HttpConnector {
     }
 
     /** A refused connection after this step belongs to the JDK's resend, so the node may have had the request. */
-    private static void connectToNode(HttpURLConnection connection) throws NotSentException {
+    private void connectToNode(HttpURLConnection connection) throws NotSentException {
         try {
             connection.connect();
         } catch (IOException e) {
+            if (e instanceof SSLHandshakeException) {
+                reloadAuthorities();
+            }
+            throw new NotSentException(e.getMessage());
+        }
+    }
+
+    /** The node's certificate may be from a CA that was added after this client had read ca.crt. */
+    private void reloadAuthorities() throws NotSentException {
+        try {
+            socketFactory =
+                    Objects.requireNonNull(credentials).createClientSslContext().getSocketFactory();
+        } catch (ConfigException e) {
             throw new NotSentException(e.getMessage());
         }
     }
@@ -110,8 +127,14 @@ final class HttpConnector {
     }
 
     private static String readToken(Credentials credentials) {
-        return !credentials.hasFile(Credentials.OPERATOR_TOKEN) && credentials.hasFile(Credentials.READ_ONLY_TOKEN)
-                ? credentials.readReadOnlyToken()
-                : credentials.readOperatorToken();
+        return Credentials.findProcessPassword()
+                .or(credentials::findUserPassword)
+                .orElseGet(() -> {
+                    if (credentials.hasFile(Credentials.OPERATOR_TOKEN)) {
+                        return credentials.readOperatorToken();
+                    }
+                    credentials.requireToken(Credentials.READ_ONLY_TOKEN, Credentials.OPERATOR_TOKEN);
+                    return credentials.readReadOnlyToken();
+                });
     }
 }

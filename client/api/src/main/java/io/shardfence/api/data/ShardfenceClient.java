@@ -20,6 +20,7 @@ import io.shardfence.protocol.wire.KeyWatch;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.SalvageRows;
@@ -52,6 +53,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads and writes rows, sending each operation straight to the leader of its shard. Share one instance between all
@@ -77,15 +79,17 @@ public final class ShardfenceClient implements AutoCloseable {
     /** Confined to the I/O thread. */
     private final ObservedEntries observedEntries = new ObservedEntries();
 
+    private volatile @Nullable String password;
     private final long timeoutMs;
     /** Confined to the I/O thread. */
     private CompletableFuture<Void> pendingReload = CompletableFuture.completedFuture(null);
 
-    private ShardfenceClient(ClusterFile file, long timeoutMs, long restoreToken) {
+    private ShardfenceClient(ClusterFile file, long timeoutMs, long restoreToken, @Nullable String password) {
+        this.password = password;
         this.file = file;
         this.timeoutMs = timeoutMs;
         runtime = EventLoopRuntime.createClient(
-                file, cause -> tracker.failRequests(Status.UNAVAILABLE, "the client failed: " + cause));
+                file, password, cause -> tracker.failRequests(Status.UNAVAILABLE, "the client failed: " + cause));
         client = runtime.callOnEventLoop(
                 () -> new ClusterClient(runtime.getEnvironment(), file.toSpec().getTopology(), restoreToken));
         writes = new OrderedWrites(runtime.getEnvironment().scheduler(), client::executeUnlessCancelled);
@@ -102,15 +106,31 @@ public final class ShardfenceClient implements AutoCloseable {
 
     /** {@code timeout} bounds each request, retries included. */
     public static ShardfenceClient connect(ClusterFile file, Duration timeout) {
+        return createClient(file, timeout, null);
+    }
+
+    /** Logs in with a user's {@code password}. The credentials directory then needs only {@code ca.crt}. */
+    public static ShardfenceClient connect(ClusterFile file, Duration timeout, String password) {
+        return createClient(file, timeout, file.checkPassword(password));
+    }
+
+    /** Call it within the grace of a rotation. When that ends, the nodes close the earlier connections, and no operation fails. */
+    public void setPassword(String newPassword) {
+        String checked = file.checkPassword(newPassword);
+        runtime.setPassword(checked);
+        password = checked;
+    }
+
+    private static ShardfenceClient createClient(ClusterFile file, Duration timeout, @Nullable String password) {
         if (clampTimeout(timeout).toMillis() < 1) {
             throw new IllegalArgumentException("timeout must be at least 1 ms, but is " + timeout);
         }
-        return new ShardfenceClient(file, clampTimeout(timeout).toMillis(), 0);
+        return new ShardfenceClient(file, clampTimeout(timeout).toMillis(), 0, password);
     }
 
     /** Opens another client, which the shards serve only during the restore whose token is {@code restoreToken}. */
     public ShardfenceClient connectForRestore(long restoreToken) {
-        return new ShardfenceClient(file, timeoutMs, restoreToken);
+        return new ShardfenceClient(file, timeoutMs, restoreToken, password);
     }
 
     /** Returns the id of the history that has answered this client, or 0 before its first answer. It never changes afterwards. */
@@ -541,7 +561,10 @@ public final class ShardfenceClient implements AutoCloseable {
         return tracker.submitRequest(runtime, 0, ShardfenceClient::createFailedQuery, starter)
                 .thenApply(result -> {
                     if (!result.isOk()) {
-                        throw new ShardfenceException(tracker.getReadStatus(Status.UNAVAILABLE), result.reason());
+                        boolean isRefused = result.reply().getCode() == ResultCode.RESULT_CODE_INVALID;
+                        throw new ShardfenceException(
+                                isRefused ? Status.INVALID : tracker.getReadStatus(Status.UNAVAILABLE),
+                                result.reason());
                     }
                     return result.reply();
                 });

@@ -11,6 +11,7 @@ import io.shardfence.coordinator.state.CommandActions;
 import io.shardfence.coordinator.state.OrderedRecords;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.Users;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.AuditRecord;
@@ -22,9 +23,10 @@ import io.shardfence.protocol.wire.JobsReply;
 import io.shardfence.protocol.wire.MapQuery;
 import io.shardfence.protocol.wire.MapReply;
 import io.shardfence.protocol.wire.OwnedChunk;
-import io.shardfence.protocol.wire.PageQuery;
 import io.shardfence.protocol.wire.RulesReply;
 import io.shardfence.protocol.wire.TimelineReply;
+import io.shardfence.protocol.wire.UserTable;
+import io.shardfence.protocol.wire.UsersReply;
 import java.util.List;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +54,8 @@ public record QueryHandler(LeaderContext context, StatusQueries status, JobQueri
             case UPGRADE -> () -> reply.setUpgrade(new UpgradeQueries(context).describeUpgrade());
             case MOVES -> status.listMoves(request.getMoves());
             case JOB -> () -> findJob(request.getJob().getJob());
-            case JOBS -> listRecords(request.getJobs(), this::listJobs);
+            case JOBS ->
+                listRecords(request.getJobs().getCursor(), request.getJobs().getLimit(), this::listJobs);
             case PLAN -> () -> jobs.planJob(request.getPlan());
             case NODE_PLAN -> new NodePlanTask(context, loads, jobs.removals(), request.getNodePlan());
             case TOP_CHUNKS ->
@@ -63,7 +66,14 @@ public record QueryHandler(LeaderContext context, StatusQueries status, JobQueri
                         ? createRollbackError()
                         : reply.setMap(listChunks(request.getMap()));
             case OUTCOME -> () -> findOutcome(request.getOutcome().getId());
-            case AUDIT -> listRecords(request.getAudit(), this::listCommands);
+            case AUDIT ->
+                new AuditFilter(
+                        request.getAudit(),
+                        listRecords(
+                                request.getAudit().getCursor(),
+                                request.getAudit().getLimit(),
+                                this::listCommands));
+            case USERS -> () -> reply.setUsers(listUsers(state.getTopology().getUserTable()));
             case RULES ->
                 () -> reply.setRules(RulesReply.newBuilder().addAllRules(state.placementRules.describeRules()));
             case TIMELINE ->
@@ -79,6 +89,13 @@ public record QueryHandler(LeaderContext context, StatusQueries status, JobQueri
                     KIND_NOT_SET ->
                 throw new IllegalArgumentException(request.getKindCase() + " is not a query of the leader's state");
         };
+    }
+
+    private static UsersReply.Builder listUsers(UserTable table) {
+        return UsersReply.newBuilder()
+                .addAllUsers(
+                        Users.listUsers(table).stream().map(Users::omitHashes).toList())
+                .addAllRetiredFiles(table.getRetiredFilesList());
     }
 
     private AdminReply.Builder findJob(String id) {
@@ -118,8 +135,9 @@ public record QueryHandler(LeaderContext context, StatusQueries status, JobQueri
                                 : context.state().commands.createReply(record, true));
     }
 
-    private static QueryTask listRecords(PageQuery query, BiFunction<String, Integer, AdminReply.Builder> partReader) {
-        return new PageBuilder(query.getCursor(), getPageSize(query.getLimit()), RECORDS_PER_STEP, partReader);
+    private static QueryTask listRecords(
+            String cursor, int limit, BiFunction<String, Integer, AdminReply.Builder> partReader) {
+        return new PageBuilder(cursor, getPageSize(limit), RECORDS_PER_STEP, partReader);
     }
 
     private AdminReply.Builder listJobs(String cursor, int limit) {

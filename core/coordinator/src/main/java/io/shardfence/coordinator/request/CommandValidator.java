@@ -4,12 +4,15 @@ import io.shardfence.coordinator.context.DailySchedule;
 import io.shardfence.coordinator.state.NodeChanges;
 import io.shardfence.coordinator.state.PositionRange;
 import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.Users;
 import io.shardfence.protocol.wire.AbandonMode;
+import io.shardfence.protocol.wire.AddUserCommand;
 import io.shardfence.protocol.wire.BackupEvent;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.DailyWindows;
 import io.shardfence.protocol.wire.KnownRepository;
+import io.shardfence.protocol.wire.LocalCommandRecord;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.ReshardCommand;
@@ -17,6 +20,7 @@ import io.shardfence.protocol.wire.RestoreStage;
 import io.shardfence.protocol.wire.Settings;
 import io.shardfence.protocol.wire.StartCommand;
 import io.shardfence.protocol.wire.UpdateJobCommand;
+import io.shardfence.protocol.wire.UserRole;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -31,6 +35,8 @@ final class CommandValidator {
     private static final long MAX_STOP_GRACE_MS = 1_000;
     private static final long MIN_REPAIR_TIMEOUT_MS = 1_000;
     private static final long MAX_MAINTENANCE_MS = 7 * 86_400_000L;
+    private static final long MAX_GRACE_MS = 366 * 86_400_000L;
+    private static final Pattern SHA256 = Pattern.compile("[0-9a-f]{64}");
     private static final Pattern NODE_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
     private static final Pattern HOST = Pattern.compile("[A-Za-z0-9._:%-]{1,253}");
 
@@ -126,7 +132,20 @@ final class CommandValidator {
                         command.getAbandonRestore().getMode() != AbandonMode.UNRECOGNIZED
                                 && command.getAbandonRestore().getMode() != AbandonMode.ABANDON_MODE_UNSPECIFIED,
                         "mode must be serve_loaded_rows, accept_data_loss or discarded");
-            case STEP_DOWN, TRUST_DISKS, END_BACKUP_OPERATION -> {}
+            case ADD_USER -> checkNewUser(command.getAddUser());
+            case ROTATE_USER -> {
+                checkUserName(command.getRotateUser().getName());
+                problems.checkRange("grace_ms", command.getRotateUser().getGraceMs(), 0, MAX_GRACE_MS);
+                checkPasswordHash(command.getRotateUser().getPasswordSha256());
+            }
+            case REMOVE_USER -> checkUserName(command.getRemoveUser().getName());
+            case LOCAL_COMMAND -> {
+                LocalCommandRecord record = command.getLocalCommand();
+                checkName("name", record.getName());
+                checkText("source", record.getSource());
+                checkText("destination", record.getDestination());
+            }
+            case STEP_DOWN, TRUST_DISKS, END_BACKUP_OPERATION, FAILED_LOGINS, RELOAD_CREDENTIALS -> {}
             case FINISH_RESTORE ->
                 checkOptionalName("backup", command.getFinishRestore().getBackup());
             case KIND_NOT_SET -> problems.checkCondition(false, "the command has no kind that this version knows");
@@ -140,6 +159,25 @@ final class CommandValidator {
         problems.checkCondition(
                 name.chars().limit(MAX_NAME_LENGTH).noneMatch(Character::isISOControl),
                 field + " must not contain control characters");
+    }
+
+    private void checkNewUser(AddUserCommand user) {
+        checkUserName(user.getName());
+        problems.checkCondition(!Users.isReservedName(user.getName()), "the name " + user.getName() + " is reserved");
+        problems.checkCondition(
+                user.getRoleValue() > 0 && user.getRole() != UserRole.UNRECOGNIZED,
+                "role must be admin, operator, monitor, reader or writer");
+        checkPasswordHash(user.getPasswordSha256());
+    }
+
+    private void checkUserName(String name) {
+        problems.checkCondition(Users.isValidName(name), "name must have " + Users.NAME_SYNTAX);
+    }
+
+    /** The message omits {@code sha256}, which may be a password by mistake. */
+    private void checkPasswordHash(String sha256) {
+        problems.checkCondition(
+                SHA256.matcher(sha256).matches(), "password_sha256 must be 64 lowercase hexadecimal digits");
     }
 
     void checkDomain(String zone, String host) {

@@ -4,9 +4,9 @@ import io.shardfence.coordinator.state.OwnershipHistory;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.UnknownFields;
 import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.AuditQuery;
 import io.shardfence.protocol.wire.ChunkRange;
 import io.shardfence.protocol.wire.HistoryQuery;
-import io.shardfence.protocol.wire.PageQuery;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -37,8 +37,18 @@ final class RequestValidator {
             case TOP_CHUNKS -> checkLimit(problems, request.getTopChunks().getLimit());
             case JOB -> commands.checkName("job", request.getJob().getJob());
             case OUTCOME -> commands.checkName("id", request.getOutcome().getId());
-            case JOBS -> checkPage(problems, request.getJobs());
-            case AUDIT -> checkPage(problems, request.getAudit());
+            case JOBS ->
+                checkPage(
+                        problems,
+                        request.getJobs().getCursor(),
+                        request.getJobs().getLimit());
+            case AUDIT -> {
+                AuditQuery audit = request.getAudit();
+                checkPage(problems, audit.getCursor(), audit.getLimit());
+                problems.checkCondition(
+                        !audit.hasUntilUs() || audit.getSinceUs() <= audit.getUntilUs(),
+                        "since_us must not be after until_us");
+            }
             case HISTORY -> checkHistory(problems, request.getHistory());
             case MOVES -> checkLimit(problems, request.getMoves().getLimit());
             case CAN_RESTART ->
@@ -51,7 +61,7 @@ final class RequestValidator {
             case ROUTE_PAGE -> checkRoutePage(problems, request.getRoutePage().getChunks());
             case KIND_NOT_SET -> problems.checkCondition(false, "the request has no kind that this version knows");
             case STEP_DOWN -> commands.checkText("caller", request.getStepDown().getCaller());
-            case STATUS, UPGRADE, SHARDS, CLUSTER_HEALTH, RULES, TIMELINE, TOPOLOGY -> {}
+            case STATUS, UPGRADE, USERS, SHARDS, CLUSTER_HEALTH, RULES, TIMELINE, TOPOLOGY -> {}
             case RECOVER_COORDINATORS ->
                 commands.checkText("caller", request.getRecoverCoordinators().getCaller());
         }
@@ -61,10 +71,9 @@ final class RequestValidator {
         return problems.getFirst();
     }
 
-    private static void checkPage(Problems problems, PageQuery query) {
-        problems.checkSyntax(
-                INDEX_CURSOR.matcher(query.getCursor()).matches(), "cursor", query.getCursor(), CURSOR_SYNTAX);
-        checkLimit(problems, query.getLimit());
+    private static void checkPage(Problems problems, String cursor, int limit) {
+        problems.checkSyntax(INDEX_CURSOR.matcher(cursor).matches(), "cursor", cursor, CURSOR_SYNTAX);
+        checkLimit(problems, limit);
     }
 
     private static void checkHistory(Problems problems, HistoryQuery query) {

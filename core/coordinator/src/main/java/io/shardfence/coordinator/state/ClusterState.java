@@ -64,6 +64,7 @@ public final class ClusterState implements CoordinatorView {
     public final DiscardedCoordinators discardedCoordinators;
     public final RecoveryActions recovery;
     public final RepairApprovals repairApprovals;
+    final UserActions users;
     final MoveActions moves;
     final JobActions jobActions;
     final RepositoryJobActions repositoryJobs;
@@ -111,6 +112,7 @@ public final class ClusterState implements CoordinatorView {
         repositoryJobs = new RepositoryJobActions(this, context);
         loads = new LoadJobActions(this, context);
         nodes = new NodeActions(this, context);
+        users = new UserActions(this, context);
         splits = new SplitActions(this, context);
         repairApprovals = new RepairApprovals(this, context, checkpoint);
         recovery = new RecoveryActions(this, context, checkpoint);

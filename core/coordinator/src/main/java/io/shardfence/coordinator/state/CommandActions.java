@@ -25,6 +25,9 @@ public final class CommandActions {
             Command.KindCase.START,
             Command.KindCase.STEP_DOWN,
             Command.KindCase.TRUST_DISKS,
+            Command.KindCase.FAILED_LOGINS,
+            Command.KindCase.RELOAD_CREDENTIALS,
+            Command.KindCase.LOCAL_COMMAND,
             Command.KindCase.RESTORE_VOLUMES,
             Command.KindCase.RESUME_HISTORY,
             Command.KindCase.BEGIN_BACKUP_OPERATION,
@@ -240,7 +243,11 @@ public final class CommandActions {
                 Outcomes.createOk()
                         .setBackupOperationResponse(command.getEndBackupOperation())
                         .build();
-            case STEP_DOWN, TRUST_DISKS -> Outcomes.createOk().build();
+            case ADD_USER -> state.users.addUser(command.getAddUser());
+            case ROTATE_USER -> state.users.rotateUser(command.getRotateUser());
+            case REMOVE_USER -> state.users.removeUser(command.getRemoveUser().getName());
+            case STEP_DOWN, TRUST_DISKS, FAILED_LOGINS, RELOAD_CREDENTIALS, LOCAL_COMMAND ->
+                Outcomes.createOk().build();
             case KIND_NOT_SET ->
                 throw new IllegalStateException(
                         "command " + command.getId() + " has a kind that this version does not know");

@@ -2,6 +2,7 @@ package io.shardfence.coordinator.state;
 
 import io.shardfence.protocol.Defaults;
 import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.Users;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.Hold;
 import io.shardfence.protocol.wire.Outcome;
@@ -31,7 +32,7 @@ record HoldSelection(List<Hold> holds, @Nullable Outcome refusal) {
                     allHolds);
         }
         List<Hold> own = matching.stream()
-                .filter(hold -> hold.getCaller().equals(command.getCaller()))
+                .filter(hold -> Users.isSameCaller(hold.getCaller(), command.getCaller()))
                 .toList();
         List<Hold> candidates = own.isEmpty() ? matching : own;
         Hold newest = candidates.get(candidates.size() - 1);

@@ -2,6 +2,7 @@ package io.shardfence.coordinator.state;
 
 import io.shardfence.protocol.Histories;
 import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.Users;
 import io.shardfence.protocol.wire.BeginRecovery;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CoordinatorAction;
@@ -94,6 +95,7 @@ public final class RecoveryActions {
                         drain.getCommandId(),
                         Outcomes.createRejected("the coordinators were recovered before the command had drained")));
         checkpoint.getVolumesBuilder().clearOpen().clearMarkedNodes();
+        ScheduleActions.recoverSchedule(checkpoint, begin.getSpec().getTopology());
         ChunkMap.deleteOwners(context.store);
         long firstId = begin.getSpec().getTopology().getHistoryNumber() << HISTORY_ID_BITS;
         return state.reopen(checkpoint
@@ -128,7 +130,12 @@ public final class RecoveryActions {
                 .setStopId(HOLD_NAME + "-" + historyId)
                 .setMapVersion(mapVersion)
                 .setMovesCompleted(finish.getCommittedMovesCount())
-                .setMovesAborted(finish.getAbortedMoveCount());
+                .setMovesAborted(finish.getAbortedMoveCount())
+                .addAllUsers(
+                        state.getTopology().hasUserTable()
+                                ? Users.listNames(state.getTopology().getUserTable())
+                                : List.of())
+                .setBackupScheduleSuspended(checkpoint.hasBackupSchedule());
         if (finish.getRowVersioning().getVersion()
                 > checkpoint.getRowVersioning().getVersion()) {
             checkpoint.setRowVersioning(finish.getRowVersioning());

@@ -9,6 +9,7 @@ import io.shardfence.protocol.wire.CoordinatorCheckpoint;
 import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.Topology;
 import java.util.List;
 import java.util.Optional;
 
@@ -36,6 +37,16 @@ public final class ScheduleActions {
         return record.getHistoryId() != Topologies.getHistoryId(state.getTopology());
     }
 
+    /** Gives {@code checkpoint} the schedule of {@code topology}, which the servers have stored. It has no history id, and so is suspended. */
+    static void recoverSchedule(CoordinatorCheckpoint.Builder checkpoint, Topology topology) {
+        if (!topology.hasBackupSchedule()) {
+            checkpoint.clearBackupSchedule();
+        } else if (!topology.getBackupSchedule()
+                .equals(checkpoint.getBackupSchedule().getSchedule())) {
+            checkpoint.setBackupSchedule(BackupScheduleState.newBuilder().setSchedule(topology.getBackupSchedule()));
+        }
+    }
+
     void saveCheckpoint(CoordinatorCheckpoint.Builder checkpoint) {
         findSchedule().ifPresent(checkpoint::setBackupSchedule);
         records.saveCheckpoint(checkpoint);
@@ -49,6 +60,8 @@ public final class ScheduleActions {
                         .setHistoryId(Topologies.getHistoryId(state.getTopology()))
                         .setSetTimeUs(context.timeUs)
                         .build();
+        Topology.Builder topology = state.getTopology().toBuilder().clearBackupSchedule();
+        state.membership.publishTopology(record.hasSchedule() ? topology.setBackupSchedule(schedule) : topology);
         return Outcomes.createOk().build();
     }
 

@@ -3,6 +3,7 @@ package io.shardfence.coordinator.state;
 import io.shardfence.protocol.Histories;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.Topologies;
+import io.shardfence.protocol.Users;
 import io.shardfence.protocol.VolumeRestores;
 import io.shardfence.protocol.wire.ClusterHistory;
 import io.shardfence.protocol.wire.Command;
@@ -29,6 +30,7 @@ import java.util.function.Consumer;
  */
 public final class VolumeActions {
     static final String MEMBERS_PROBLEM = "nodes or replicas were being added, removed or repaired";
+    static final String USERS_PROBLEM = "a user was added, rotated or removed";
     static final String RESTORE_PROBLEM = "the restore of a backup was under way";
 
     private final ClusterState state;
@@ -172,6 +174,9 @@ public final class VolumeActions {
 
     private Outcome beginHistory(ClusterHistory history, List<Integer> excludedNodes) {
         Outcome.Builder outcome = Outcomes.createOk().setHistoryId(Histories.formatId(history.getId()));
+        if (state.getTopology().hasUserTable()) {
+            outcome.addAllUsers(Users.listNames(state.getTopology().getUserTable()));
+        }
         state.repositoryJobs.failJobsOfEarlierHistory();
         // An abort from after the snapshots is lost with that history, so no job may go on unasked.
         for (Job job : state.getActiveJobs()) {

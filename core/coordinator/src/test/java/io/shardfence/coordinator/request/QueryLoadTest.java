@@ -8,11 +8,11 @@ import io.shardfence.fakes.LinkProfile;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.AuditQuery;
 import io.shardfence.protocol.wire.AuditReply;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
-import io.shardfence.protocol.wire.PageQuery;
 import io.shardfence.protocol.wire.StatusQuery;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -133,6 +133,6 @@ class QueryLoadTest {
 
     private static AdminRequest.Builder createAuditRequest(String cursor, int limit) {
         return AdminRequest.newBuilder()
-                .setAudit(PageQuery.newBuilder().setCursor(cursor).setLimit(limit));
+                .setAudit(AuditQuery.newBuilder().setCursor(cursor).setLimit(limit));
     }
 }

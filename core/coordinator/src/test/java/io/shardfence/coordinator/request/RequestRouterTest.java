@@ -9,6 +9,7 @@ import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.LinkProfile;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.AuditQuery;
 import io.shardfence.protocol.wire.AuditRecord;
 import io.shardfence.protocol.wire.AuditReply;
 import io.shardfence.protocol.wire.Blocker;
@@ -21,7 +22,6 @@ import io.shardfence.protocol.wire.MapReply;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.OwnedChunk;
-import io.shardfence.protocol.wire.PageQuery;
 import io.shardfence.protocol.wire.RulesQuery;
 import io.shardfence.protocol.wire.StatusQuery;
 import io.shardfence.protocol.wire.StatusReply;
@@ -210,10 +210,10 @@ class RequestRouterTest {
     void auditAndMapArePaged() {
         cluster.runSuccessfully(STOP);
         AuditReply first = cluster.runRequest(AdminRequest.newBuilder()
-                        .setAudit(PageQuery.newBuilder().setLimit(1)))
+                        .setAudit(AuditQuery.newBuilder().setLimit(1)))
                 .getAudit();
         AuditReply second = cluster.runRequest(AdminRequest.newBuilder()
-                        .setAudit(PageQuery.newBuilder().setCursor(first.getNext())))
+                        .setAudit(AuditQuery.newBuilder().setCursor(first.getNext())))
                 .getAudit();
         assertThat(second.getCommandsList())
                 .extracting(record -> record.getCommand().getId())
@@ -255,7 +255,7 @@ class RequestRouterTest {
     private List<Command> listAuditedStepDowns() {
         cluster.waitUntil(() -> cluster.findLeader() != 0);
         long requestId = cluster.sendRequest(
-                cluster.findLeader(), AdminRequest.newBuilder().setAudit(PageQuery.getDefaultInstance()));
+                cluster.findLeader(), AdminRequest.newBuilder().setAudit(AuditQuery.getDefaultInstance()));
         return cluster.waitForReply(requestId).getAudit().getCommandsList().stream()
                 .map(AuditRecord::getCommand)
                 .filter(Command::hasStepDown)

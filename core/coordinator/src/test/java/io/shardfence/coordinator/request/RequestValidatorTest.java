@@ -6,6 +6,7 @@ import io.shardfence.coordinator.fixture.Specs;
 import io.shardfence.fakes.Commands;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.AuditQuery;
 import io.shardfence.protocol.wire.BeginRestoreCommand;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.Command;
@@ -14,7 +15,6 @@ import io.shardfence.protocol.wire.HistoryQuery;
 import io.shardfence.protocol.wire.MapQuery;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
-import io.shardfence.protocol.wire.PageQuery;
 import io.shardfence.protocol.wire.RecordBackupCommand;
 import io.shardfence.protocol.wire.RoutePageQuery;
 import io.shardfence.protocol.wire.Settings;
@@ -87,7 +87,7 @@ class RequestValidatorTest {
                 Map.entry(
                         "cursor",
                         AdminRequest.newBuilder()
-                                .setAudit(PageQuery.newBuilder().setCursor("-1"))),
+                                .setAudit(AuditQuery.newBuilder().setCursor("-1"))),
                 Map.entry(
                         "cursor",
                         AdminRequest.newBuilder()

@@ -4,28 +4,12 @@ import io.shardfence.api.backup.Failures;
 import io.shardfence.protocol.wire.BackupManifest;
 import java.io.IOException;
 import java.time.Instant;
-import java.time.OffsetDateTime;
-import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.Locale;
 
 /** Selects a backup by {@code --as-of}. */
 public final class BackupsByTime {
     private BackupsByTime() {}
-
-    /** Accepts RFC 3339, which allows a space in place of the T. */
-    public static Instant parseTime(String text) {
-        try {
-            return OffsetDateTime.parse(text.toUpperCase(Locale.ROOT).replaceFirst(" ", "T"))
-                    .toInstant();
-        } catch (DateTimeParseException e) {
-            throw new IllegalArgumentException(
-                    "--as-of must be a time with its zone, such as 2027-01-10T14:32:00Z or 2027-01-10T15:32:00+01:00, but is '"
-                            + text + "'",
-                    e);
-        }
-    }
 
     /**
      * Returns the newest backup whose cut is not after {@code time}. A manifest's time follows its cut by at most a round trip and

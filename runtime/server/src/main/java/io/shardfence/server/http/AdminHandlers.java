@@ -8,6 +8,7 @@ import io.shardfence.httpapi.InvalidInputException;
 import io.shardfence.protocol.Histories;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.Queries;
+import io.shardfence.protocol.Users;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.CheckReply;
@@ -17,6 +18,7 @@ import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.StartCommand;
 import io.shardfence.protocol.wire.WaitingGroup;
 import io.shardfence.routing.ClusterClient;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -35,18 +37,26 @@ record AdminHandlers(ClusterClient client, Supplier<List<WaitingGroup>> waitingG
 
     private Route createRoute(List<AdminRoute> variants) {
         AdminRoute first = variants.get(0);
-        Route.Access access = first.changesState() ? Route.Access.OPERATOR : Route.Access.READ_ONLY;
+        Route.Access access = first.path().template().startsWith("/v1/users") && first.changesState()
+                ? Route.Access.ADMIN
+                : first.changesState() ? Route.Access.OPERATOR : Route.Access.READ_ONLY;
         return new Route(first.method(), first.path(), access, request -> handleRequest(variants, request));
     }
 
     private CompletableFuture<Response> handleRequest(List<AdminRoute> variants, Request httpRequest) {
         AdminRequest request =
-                stampCommand(AdminRoutes.decodeRequest(variants, httpRequest.parseFields()), httpRequest.clientHost());
+                stampCommand(AdminRoutes.decodeRequest(variants, httpRequest.parseFields()), httpRequest.caller());
         int timeoutMs = RequestTimeouts.getTimeoutMs(request.getTimeoutMs(), request.hasCommand());
         StartCommand start = request.getCommand().getStart();
         if (request.getCommand().hasStart() && start.getStopId().isEmpty() && !start.hasObservedHolds()) {
             throw new InvalidInputException(
                     "a start needs 'stop_id' or 'observed_holds', so that it cannot release a later stop; GET /v1/status lists the holds");
+        } else if (Users.changesUsers(request.getCommand())
+                && httpRequest.caller().principal() == null) {
+            throw new InvalidInputException(
+                    "this cluster has no credentials_directory, so it accepts everyone and has no users; create it with `shardfence init`");
+        } else if (lacksPassword(request.getCommand())) {
+            return sendWithNewPassword(request, timeoutMs);
         } else if (variants.get(0).changesState()) {
             return sendRequest(request, timeoutMs, Runnable::run);
         }
@@ -60,35 +70,49 @@ record AdminHandlers(ClusterClient client, Supplier<List<WaitingGroup>> waitingG
         return reply.thenCompose(result -> encodeReply(request, result, encoder));
     }
 
-    static String formatCaller(String caller, String clientHost) {
-        return (caller.isEmpty() ? "http" : caller) + "@" + clientHost;
+    private static AdminRequest stampCommand(AdminRequest request, HttpCaller caller) {
+        AdminRequest.Builder stamped = Users.stampCaller(request, caller::formatCaller).toBuilder();
+        if (request.hasCommand() && request.getCommand().getInvocation() == 0) {
+            stamped.getCommandBuilder()
+                    .setInvocation(ThreadLocalRandom.current().nextLong());
+        }
+        return stamped.build();
     }
 
-    private static AdminRequest stampCommand(AdminRequest request, String clientHost) {
-        if (request.hasStepDown()) {
-            String caller = formatCaller(request.getStepDown().getCaller(), clientHost);
-            return request.toBuilder()
-                    .setStepDown(request.getStepDown().toBuilder().setCaller(caller))
-                    .build();
-        } else if (request.hasRecoverCoordinators()) {
-            AdminRequest.Builder stamped = request.toBuilder();
-            stamped.getRecoverCoordinatorsBuilder()
-                    .setCaller(formatCaller(request.getRecoverCoordinators().getCaller(), clientHost));
-            return stamped.build();
-        } else if (!request.hasCommand()) {
-            return request;
-        }
-        Command.Builder command = request.getCommand().toBuilder();
-        command.setCaller(formatCaller(command.getCaller(), clientHost));
-        if (command.getInvocation() == 0) {
-            command.setInvocation(ThreadLocalRandom.current().nextLong());
-        }
-        return request.toBuilder().setCommand(command).build();
+    /** The coordinators get only the hash of a password that this node generates. */
+    private CompletableFuture<Response> sendWithNewPassword(AdminRequest request, int timeoutMs) {
+        String password = Users.generatePassword(new SecureRandom());
+        AdminRequest.Builder hashed = request.toBuilder();
+        Users.setPassword(hashed.getCommandBuilder(), password);
+        CompletableFuture<AdminReply> reply = new CompletableFuture<>();
+        client.sendAdminRequest(hashed.build(), timeoutMs, reply::complete);
+        return reply.thenCompose(result -> {
+            AdminReply.Builder shown = result.toBuilder();
+            if (Outcomes.getOutcome(result).getStatus() == OutcomeStatus.OUTCOME_STATUS_OK) {
+                shown.getCommandBuilder().setPassword(password);
+            }
+            return encodeReply(request, shown.build(), Runnable::run);
+        });
+    }
+
+    private static boolean lacksPassword(Command command) {
+        return (command.hasAddUser() && command.getAddUser().getPasswordSha256().isEmpty())
+                || (command.hasRotateUser()
+                        && command.getRotateUser().getPasswordSha256().isEmpty());
+    }
+
+    /** GET /v1/users has the users without their hashes. */
+    private static AdminReply omitUserTable(AdminReply reply) {
+        return reply.getTopology().hasUserTable()
+                ? reply.toBuilder()
+                        .setTopology(reply.getTopology().toBuilder().clearUserTable())
+                        .build()
+                : reply;
     }
 
     private CompletableFuture<Response> encodeReply(AdminRequest request, AdminReply reply, Executor encoder) {
         int status = getHttpStatus(request, reply);
-        Message body = addWaitingGroups(AdminRoutes.encodeReply(reply));
+        Message body = addWaitingGroups(AdminRoutes.encodeReply(omitUserTable(reply)));
         String leaderId = String.valueOf(reply.getLeaderNode());
         return CompletableFuture.supplyAsync(
                 () -> Response.createJson(status, body)

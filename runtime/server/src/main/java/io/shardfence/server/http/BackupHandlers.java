@@ -114,7 +114,7 @@ final class BackupHandlers {
                         OUTCOME_STATUS_RETRYABLE,
                         "this node already runs " + MAX_RUNNING_COUNT + " backup operations"));
             }
-            task = startTask(record, AdminHandlers.formatCaller("", request.clientHost()), process);
+            task = startTask(record, request.caller(), process);
             tasksById
                     .values()
                     .removeIf(other -> tasksById.size() >= MAX_RETAINED_COUNT
@@ -130,7 +130,7 @@ final class BackupHandlers {
     }
 
     /** A node that cannot run {@code process} still answers for an operation that another node has begun. */
-    private Task startTask(BeginBackupOperationRecord record, String caller, BackupProcess process) {
+    private Task startTask(BeginBackupOperationRecord record, HttpCaller caller, BackupProcess process) {
         AtomicBoolean hasStarted = new AtomicBoolean();
         Supplier<CompletableFuture<Response>> runner = () -> {
             hasStarted.set(true);
@@ -139,13 +139,14 @@ final class BackupHandlers {
                             clusterFile,
                             dataDirectory,
                             commandRunner,
+                            caller.token(),
                             () -> log.checkOwnMembership().get()),
                     executor);
         };
         Supplier<CompletableFuture<Response>> loggedRunner =
                 () -> process.operation().isJob()
-                        ? log.runUntilRecorded(record, caller, runner)
-                        : log.runOnce(record, caller, runner);
+                        ? log.runUntilRecorded(record, caller.formatCaller(""), runner)
+                        : log.runOnce(record, caller.formatCaller(""), runner);
         String nodeError = process.nodeError();
         return new Task(
                 record,

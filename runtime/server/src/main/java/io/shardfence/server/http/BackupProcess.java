@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.shardfence.config.AllowedRepositories;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.ConfigException;
+import io.shardfence.config.Credentials;
 import io.shardfence.httpapi.BackupOperation;
 import io.shardfence.httpapi.HttpApi;
 import io.shardfence.httpapi.InvalidInputException;
@@ -92,9 +93,13 @@ record BackupProcess(
                 nodeError);
     }
 
-    /** Blocks until the command has exited. {@code membershipCheck} renews its {@link BackupLease}. */
+    /** Blocks until the command has exited. {@code membershipCheck} renews its {@link BackupLease}. The command logs in with the caller's {@code token}. */
     Response runCommand(
-            ClusterFile clusterFile, Path dataDirectory, CommandRunner runner, Callable<Boolean> membershipCheck) {
+            ClusterFile clusterFile,
+            Path dataDirectory,
+            CommandRunner runner,
+            @Nullable String token,
+            Callable<Boolean> membershipCheck) {
         if (nodeError != null) {
             return Response.createError(OutcomeStatus.OUTCOME_STATUS_REJECTED, nodeError);
         }
@@ -103,9 +108,12 @@ record BackupProcess(
             return Response.createError(OutcomeStatus.OUTCOME_STATUS_REJECTED, refusal.get());
         }
         LOG.info("running {} for an HTTP request", new String(Json.formatBytes(arguments), UTF_8).strip());
-        return operation.movesRows()
-                ? runInChild(clusterFile, dataDirectory, membershipCheck)
-                : runInNode(clusterFile, runner);
+        if (operation.movesRows()) {
+            return runInChild(clusterFile, dataDirectory, token, membershipCheck);
+        }
+        return token == null
+                ? runInNode(clusterFile, runner)
+                : Credentials.runWithPassword(token, () -> runInNode(clusterFile, runner));
     }
 
     private Response runInNode(ClusterFile clusterFile, CommandRunner runner) {
@@ -117,7 +125,8 @@ record BackupProcess(
         return createResponse(exitCode, output.toString().getBytes(UTF_8));
     }
 
-    private Response runInChild(ClusterFile clusterFile, Path dataDirectory, Callable<Boolean> membershipCheck) {
+    private Response runInChild(
+            ClusterFile clusterFile, Path dataDirectory, @Nullable String token, Callable<Boolean> membershipCheck) {
         List<String> command = new ArrayList<>(List.of(
                 System.getProperty("java.home") + "/bin/java",
                 "-Xlog:disable",
@@ -134,6 +143,9 @@ record BackupProcess(
                 .forEach(name -> command.add(1, "-D" + name + "=" + System.getProperty(name)));
         command.addAll(arguments);
         ProcessBuilder builder = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
+        if (token != null) {
+            builder.environment().put(Credentials.PASSWORD_VARIABLE, token);
+        }
         builder.environment().put("SHARDFENCE_CLUSTER", clusterFile.path().toString());
         try {
             Process process = builder.start();

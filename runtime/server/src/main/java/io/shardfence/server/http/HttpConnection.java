@@ -17,7 +17,6 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.server.node.Listener;
-import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -156,13 +155,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<IncomingRequest> 
     private void answerRequest(IncomingRequest request) {
         isAnswering = true;
         isAnsweringCommand = request.getMatch() instanceof Router.Admitted admitted
-                && admitted.route().access() == Route.Access.OPERATOR;
-        String clientHost = channel.remoteAddress() instanceof InetSocketAddress address ? address.getHostString() : "";
+                && (admitted.route().access() == Route.Access.OPERATOR
+                        || admitted.route().access() == Route.Access.ADMIN);
         // The handler may keep what it has parsed, so the request counts until its response.
         connections.recordProgress(this, 0);
         // The handler may share its future with other requests, so a timeout completes only a copy.
-        pendingResponse = Router.runHandler(request.getMatch(), request.copyBody(), clientHost)
-                .copy();
+        pendingResponse =
+                Router.runHandler(request.getMatch(), request.copyBody()).copy();
         pendingResponse.thenAcceptAsync(response -> sendResponse(request, response), channel.eventLoop());
     }
 

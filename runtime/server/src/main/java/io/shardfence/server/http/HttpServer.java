@@ -75,8 +75,20 @@ public final class HttpServer implements Listener {
                 .createRoutes());
         routes.addAll(new MetricsHandler(context, gates.small()).createRoutes());
         routes.addAll(StaticHandlers.createRoutes(gates.small()));
+        routes.add(new CredentialsHandler(context, outbox, Executors.newSingleThreadExecutor(threads)).createRoute());
+        ListenerSecurity security = context.security();
+        if (security != null) {
+            FailedLoginReporter reporter = new FailedLoginReporter(
+                    context.runtime().getEnvironment().scheduler(),
+                    context.node().name(),
+                    security.getAuthenticator().getFailedLogins(),
+                    outbox::sendCommand);
+            context.runtime().execute(reporter::reportFailures);
+        }
         RequestGuard guard = new RequestGuard(
-                context.clusterFile().clusterId(), context.node().host(), context.security());
+                context.clusterFile().clusterId(),
+                context.node().host(),
+                security == null ? null : security.getAuthenticator());
         return new HttpServer(context, new Router(guard, routes), limits);
     }
 

@@ -92,6 +92,7 @@ record NodeHandlers(NodeContext context, AuditOutbox outbox) {
                 .setElectionCount(context.raftHost().getElectionCount())
                 .setParked(context.getMarkerKeeper().isParked())
                 .addAllWaitingGroups(getWaitingGroups())
+                .setTopologyVersion(context.topology().get().getVersion())
                 .setVerified(context.getHistory().isVerified());
         ClusterHistory history = context.getHistory().getHistory();
         if (history.getId() != 0) {
@@ -119,12 +120,11 @@ record NodeHandlers(NodeContext context, AuditOutbox outbox) {
         }
         Predicate<WaitingReplica> isTrusted = waiting -> context.raftHost().canTrustDisk(waiting.getGroup());
         List<WaitingGroup> groups = describeWaitingGroups(isTrusted);
-        Command record =
-                createAuditRecord(AdminHandlers.formatCaller(recover.getCaller(), request.clientHost()), groups);
+        Command record = createAuditRecord(request.caller().formatCaller(recover.getCaller()), groups);
         return outbox.saveCommand(record)
                 .thenComposeAsync(
                         saved -> {
-                            LOG.warn("{} overrides the recovery of {} replicas", request.clientHost(), groups.size());
+                            LOG.warn("{} overrides the recovery of {} replicas", request.caller(), groups.size());
                             Response response = createRecoverResponse(
                                     describeWaitingGroups(isTrusted), describeWaitingGroups(isTrusted.negate()));
                             context.raftHost().trustDisks();

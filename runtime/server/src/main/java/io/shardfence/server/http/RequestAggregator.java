@@ -8,6 +8,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.shardfence.httpapi.HttpApi;
+import io.shardfence.transport.auth.Authenticator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +47,8 @@ final class RequestAggregator extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void readHead(ChannelHandlerContext context, HttpRequest head) {
-        IncomingRequest started = new IncomingRequest(head, router.matchRequest(head));
+        IncomingRequest started =
+                new IncomingRequest(head, router.matchRequest(head, Authenticator.getRemoteHost(context.channel())));
         bodyLength = 0;
         if (head.decoderResult().isSuccess() && HttpUtil.getContentLength(head, 0L) > HttpApi.MAX_BODY_BYTES) {
             started.refuseAsMalformed(describeBodyLimit());

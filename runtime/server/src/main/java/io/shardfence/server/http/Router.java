@@ -15,6 +15,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.shardfence.httpapi.InvalidInputException;
+import io.shardfence.transport.auth.Principal;
 import java.net.URLDecoder;
 import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -39,12 +40,13 @@ record Router(RequestGuard guard, List<Route> routes) {
 
     record Refused(Response response) implements Match {}
 
-    record Admitted(Route route, Map<String, String> pathVariables, QueryStringDecoder target) implements Match {}
+    record Admitted(Route route, Map<String, String> pathVariables, QueryStringDecoder target, HttpCaller caller)
+            implements Match {}
 
     /** Needs no body, so that a request without credentials holds none. */
-    Match matchRequest(HttpRequest head) {
+    Match matchRequest(HttpRequest head, String clientHost) {
         try {
-            return findRoute(head);
+            return findRoute(head, clientHost);
         } catch (RuntimeException e) {
             return new Refused(createFailureResponse(e));
         }
@@ -57,23 +59,28 @@ record Router(RequestGuard guard, List<Route> routes) {
     }
 
     /** The future never completes exceptionally. */
-    static CompletableFuture<Response> runHandler(Match match, byte[] body, String clientHost) {
+    static CompletableFuture<Response> runHandler(Match match, byte[] body) {
         if (!(match instanceof Admitted admitted)) {
             return completedFuture(((Refused) match).response());
+        }
+        Principal principal = admitted.caller().principal();
+        if (principal != null && principal.isRevoked()) {
+            // The body can arrive long after the head.
+            return completedFuture(RequestGuard.refuseToken());
         }
         try {
             if (admitted.route().method().equals("GET") && body.length > MAX_GET_BODY_BYTES) {
                 throw new InvalidInputException("the body of a GET is larger than " + MAX_GET_BODY_BYTES + " bytes");
             }
             Request request =
-                    new Request(admitted.pathVariables(), admitted.target().parameters(), body, clientHost);
+                    new Request(admitted.pathVariables(), admitted.target().parameters(), body, admitted.caller());
             return admitted.route().handler().handleRequest(request).exceptionally(Router::reportFailure);
         } catch (RuntimeException e) {
             return completedFuture(createFailureResponse(e));
         }
     }
 
-    private Match findRoute(HttpRequest head) {
+    private Match findRoute(HttpRequest head, String clientHost) {
         Throwable decodeError = head.decoderResult().cause();
         if (decodeError != null) {
             return refuseMalformed(String.valueOf(decodeError.getMessage()));
@@ -97,8 +104,9 @@ record Router(RequestGuard guard, List<Route> routes) {
         for (Route route : routes) {
             Map<String, String> variables = route.path().matchPath(target.rawPath());
             if (variables != null && route.method().equals(method)) {
-                refusal = guard.checkToken(head.headers(), route.access());
-                return refusal != null ? new Refused(refusal) : new Admitted(route, variables, target);
+                HttpCaller caller = guard.identifyCaller(head.headers(), route.access(), clientHost);
+                refusal = guard.checkAccess(caller, route.access());
+                return refusal != null ? new Refused(refusal) : new Admitted(route, variables, target, caller);
             }
             if (variables != null) {
                 allowedMethods.add(route.method());

@@ -18,8 +18,11 @@ final class CommandDispatcher {
 
     Execution dispatchCommand(String name, Request.Command command) {
         info.recordCommand();
+        Reply refusal = handshake.findRefusal(name);
         if (!handshake.isAuthenticated() && !name.equals("AUTH") && !name.equals("HELLO")) {
             return Execution.createImmediate(Handshake.AUTH_REQUIRED);
+        } else if (refusal != null) {
+            return transaction.refuseCommand(Execution.createImmediate(refusal));
         } else if (name.equals("EXEC")) {
             return transaction.parseExec(command);
         } else if (name.equals("DISCARD")) {

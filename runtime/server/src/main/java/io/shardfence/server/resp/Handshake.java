@@ -1,8 +1,11 @@
 package io.shardfence.server.resp;
 
 import com.google.protobuf.ByteString;
-import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
+import io.netty.channel.Channel;
+import io.shardfence.protocol.Users;
+import io.shardfence.transport.auth.Authenticator;
+import io.shardfence.transport.auth.Permission;
+import io.shardfence.transport.auth.Principal;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,22 +28,54 @@ final class Handshake {
             new Parameter("databases", "1"),
             new Parameter("maxmemory-policy", "noeviction"));
 
-    private final @Nullable String password;
+    private final @Nullable Authenticator authenticator;
+    private final Channel channel;
     private final long connectionId;
-    private boolean authenticated;
+    private @Nullable Principal principal;
     private Protocol protocol = Protocol.RESP2;
     private Reply clientName = Reply.NULL;
 
     private record Parameter(String name, String value) {}
 
-    Handshake(@Nullable String password, long connectionId) {
-        this.password = password;
+    Handshake(@Nullable Authenticator authenticator, Channel channel, long connectionId) {
+        this.authenticator = authenticator;
+        this.channel = channel;
         this.connectionId = connectionId;
-        this.authenticated = password == null;
     }
 
     boolean isAuthenticated() {
-        return authenticated;
+        return authenticator == null || principal != null;
+    }
+
+    /** Returns the error for the command {@code name} if the connection's user may not run it, or null. */
+    @Nullable
+    Reply findRefusal(String name) {
+        if (principal == null || principal.hasPermission(Permission.WRITE_ROWS)) {
+            return null;
+        }
+        // An unlisted command counts as a write.
+        Permission permission = switch (name) {
+            case "AUTH", "HELLO", "PING", "ECHO", "SELECT", "CLIENT", "CONFIG", "COMMAND", "INFO", "DBSIZE" ->
+                Permission.CONNECT;
+            case "GET",
+                    "MGET",
+                    "EXISTS",
+                    "STRLEN",
+                    "TYPE",
+                    "TTL",
+                    "PTTL",
+                    "SCAN",
+                    "RANGE",
+                    "WATCH",
+                    "UNWATCH",
+                    "MULTI",
+                    "EXEC",
+                    "DISCARD" -> Permission.READ_ROWS;
+            default -> Permission.WRITE_ROWS;
+        };
+        return principal.hasPermission(permission)
+                ? null
+                : Reply.createError("NOPERM " + principal.describeRefusal(permission));
     }
 
     Protocol getProtocol() {
@@ -71,20 +106,24 @@ final class Handshake {
     /** Checks the password at {@code passwordIndex}, and the user name at {@code firstIndex} if that is another. */
     private Reply checkPassword(Request.Command command, int firstIndex, int passwordIndex) {
         boolean hasUserName = firstIndex != passwordIndex;
-        if (password == null && !hasUserName) {
+        if (authenticator == null && !hasUserName) {
             return Reply.createError("ERR AUTH <password> called without any password configured for the default user."
                     + " Are you sure your configuration is correct?");
-        } else if (password == null) {
+        } else if (authenticator == null) {
             // Redis accepts any password here, which would hide from a client that the cluster is open to everyone.
             return Reply.createError(
                     "ERR AUTH called without any password configured: this cluster has no credentials");
         }
-        boolean isDefaultUser = !hasUserName || command.getText(firstIndex).equals("default");
-        byte[] offered = command.arguments().get(passwordIndex).toByteArray();
-        if (!MessageDigest.isEqual(offered, password.getBytes(StandardCharsets.UTF_8)) || !isDefaultUser) {
+        Principal found = authenticator.authenticatePassword(
+                Authenticator.Protocol.RESP,
+                hasUserName ? command.arguments().get(firstIndex).toStringUtf8() : Users.DEFAULT_RESP_USER,
+                command.arguments().get(passwordIndex).toByteArray(),
+                Authenticator.getRemoteHost(channel));
+        if (found == null) {
             return Reply.createError("WRONGPASS invalid username-password pair");
         }
-        authenticated = true;
+        principal = found;
+        found.attachChannel(channel);
         return Reply.OK;
     }
 
@@ -107,7 +146,7 @@ final class Handshake {
                 return optionReply;
             }
         }
-        if (!authenticated) {
+        if (!isAuthenticated()) {
             return AUTH_REQUIRED;
         } else if (count > 1) {
             protocol = command.getText(1).equals("3") ? Protocol.RESP3 : Protocol.RESP2;

@@ -13,6 +13,7 @@ import io.shardfence.transport.EventLoopRuntime;
 import io.shardfence.transport.MemoryBudget;
 import io.shardfence.transport.SocketBudget;
 import io.shardfence.transport.TurnQueue;
+import io.shardfence.transport.auth.Authenticator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -44,7 +45,7 @@ public final class RespServer {
     private final RouterLoop localLoop;
     private final long maxConnectionCount;
     private final SocketBudget sockets;
-    private final @Nullable String password;
+    private final @Nullable Authenticator authenticator;
 
     /** Null if the logic thread serves all connections. */
     private @Nullable RouterThreads threads;
@@ -63,8 +64,8 @@ public final class RespServer {
             SocketBudget sockets,
             Keyspace keyspace,
             Function<Channel, TcpState> tcpStateReader,
-            @Nullable String password) {
-        this(executor, budget, sockets, keyspace, tcpStateReader, password, 0);
+            @Nullable Authenticator authenticator) {
+        this(executor, budget, sockets, keyspace, tcpStateReader, authenticator, 0);
     }
 
     private RespServer(
@@ -73,7 +74,7 @@ public final class RespServer {
             SocketBudget sockets,
             Keyspace keyspace,
             Function<Channel, TcpState> tcpStateReader,
-            @Nullable String password,
+            @Nullable Authenticator authenticator,
             int threadCount) {
         this.executor = executor;
         this.router = createContext(
@@ -85,8 +86,8 @@ public final class RespServer {
         this.maxRecentCount = budget.getLimitBytes() / UNAUTHENTICATED_CONNECTION_BYTES / (threadCount + 1);
         this.localLoop = new RouterLoop(router, maxRecentCount);
         this.sockets = sockets;
-        this.password = password;
-        this.maxConnectionCount = password == null
+        this.authenticator = authenticator;
+        this.maxConnectionCount = authenticator == null
                 ? MAX_CONNECTION_COUNT
                 : Math.min(MAX_CONNECTION_COUNT, budget.getLimitBytes() / TLS_CONNECTION_BYTES);
         // A script may close its output before its connection is accepted, when it is too late to ask for times.
@@ -99,7 +100,7 @@ public final class RespServer {
      *
      * @param client the client of the logic thread, and the primary of {@code clients}
      * @param threadCount the most router threads that it may start, or 0
-     * @param password null if clients need neither TLS nor AUTH
+     * @param authenticator null if clients need neither TLS nor AUTH
      */
     public static RespServer create(
             EventLoopRuntime runtime,
@@ -107,14 +108,14 @@ public final class RespServer {
             LatencyRecorder latencies,
             ClientGroup clients,
             int threadCount,
-            @Nullable String password) {
+            @Nullable Authenticator authenticator) {
         RespServer server = new RespServer(
                 runtime.getEventLoop(),
                 runtime.getMemoryBudget(),
                 runtime.getSocketBudget(),
                 Keyspace.create(client, latencies),
                 TcpState::readState,
-                password,
+                authenticator,
                 threadCount);
         server.threads = threadCount == 0
                 ? null
@@ -191,7 +192,10 @@ public final class RespServer {
             refuseConnection(channel, sockets.describeClientLimit());
         } else {
             var unused = channel.closeFuture().addListener(closed -> counters.connectedCount.decrementAndGet());
-            loop.addConnection(channel, new Handshake(password, counters.acceptedCount.incrementAndGet()), abandonment);
+            loop.addConnection(
+                    channel,
+                    new Handshake(authenticator, channel, counters.acceptedCount.incrementAndGet()),
+                    abandonment);
         }
     }
 

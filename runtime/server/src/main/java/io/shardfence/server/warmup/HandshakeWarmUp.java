@@ -1,9 +1,10 @@
 package io.shardfence.server.warmup;
 
-import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.shardfence.config.Credentials;
+import io.shardfence.transport.TlsContexts;
 import javax.net.ssl.SSLEngine;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,19 +32,6 @@ public final class HandshakeWarmUp {
     private static void runHandshake(SslContext serverContext, Credentials credentials) {
         SSLEngine clientEngine = credentials.createClientSslContext().createSSLEngine();
         clientEngine.setUseClientMode(true);
-        EmbeddedChannel client = new EmbeddedChannel(new SslHandler(clientEngine));
-        EmbeddedChannel server = new EmbeddedChannel(serverContext.newHandler(client.alloc()));
-        while (!client.outboundMessages().isEmpty()) {
-            forwardOutput(client, server);
-            forwardOutput(server, client);
-        }
-        client.finishAndReleaseAll();
-        server.finishAndReleaseAll();
-    }
-
-    private static void forwardOutput(EmbeddedChannel sender, EmbeddedChannel receiver) {
-        for (Object buffer = sender.readOutbound(); buffer != null; buffer = sender.readOutbound()) {
-            receiver.writeInbound(buffer);
-        }
+        TlsContexts.runHandshake(new SslHandler(clientEngine), serverContext.newHandler(ByteBufAllocator.DEFAULT));
     }
 }

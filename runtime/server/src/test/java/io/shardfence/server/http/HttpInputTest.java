@@ -10,12 +10,11 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.shardfence.httpapi.PathTemplate;
+import io.shardfence.server.TestAuthenticators;
 import io.shardfence.server.node.Listener;
-import io.shardfence.server.node.ListenerSecurity;
 import io.shardfence.transport.MemoryBudget;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -51,7 +50,7 @@ class HttpInputTest {
     private final HttpConnections limits = new HttpConnections(budget, () -> 0);
     private final CompletableFuture<Response> slowResponse = new CompletableFuture<>();
     private final Router router = new Router(
-            new RequestGuard("", "localhost", new ListenerSecurity(null, null, "operator", "reader", "", Map.of())),
+            new RequestGuard("", "localhost", TestAuthenticators.createForFiles("")),
             List.of(
                     new Route(
                             "POST",

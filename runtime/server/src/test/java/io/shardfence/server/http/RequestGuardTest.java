@@ -5,8 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.shardfence.httpapi.HttpApi;
-import io.shardfence.server.node.ListenerSecurity;
-import java.util.Map;
+import io.shardfence.server.TestAuthenticators;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -15,8 +14,8 @@ class RequestGuardTest {
     private static final int ADMITTED = 0;
 
     private final RequestGuard loopback = new RequestGuard("cluster-a", "127.0.0.1", null);
-    private final RequestGuard secured = new RequestGuard(
-            "cluster-a", "node.example", new ListenerSecurity(null, null, "operator", "reader", "resp", Map.of()));
+    private final RequestGuard secured =
+            new RequestGuard("cluster-a", "node.example", TestAuthenticators.createForFiles("resp"));
 
     @ParameterizedTest
     @CsvSource({
@@ -54,7 +53,8 @@ class RequestGuardTest {
     void tokenDecidesAccess(String authorization, Route.Access access, int expectedStatus) {
         HttpHeaders headers = new DefaultHttpHeaders().set("Authorization", authorization);
 
-        assertThat(getStatus(secured.checkToken(headers, access))).isEqualTo(expectedStatus);
+        assertThat(getStatus(secured.checkAccess(secured.identifyCaller(headers, access, "host"), access)))
+                .isEqualTo(expectedStatus);
     }
 
     @Test

@@ -9,6 +9,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.shardfence.server.TestAuthenticators;
 import io.shardfence.transport.MemoryBudget;
 import io.shardfence.transport.SocketBudget;
 import java.util.concurrent.TimeUnit;
@@ -33,7 +34,12 @@ final class TestConnection {
         channel.freezeTime();
         budget = new MemoryBudget(channel.eventLoop(), budgetBytes, warning -> {});
         server = new RespServer(
-                channel.eventLoop(), budget, SocketBudget.createUnlimited(), keyspace, this::getTcpState, password);
+                channel.eventLoop(),
+                budget,
+                SocketBudget.createUnlimited(),
+                keyspace,
+                this::getTcpState,
+                password == null ? null : TestAuthenticators.createForFiles(password));
         server.acceptConnection(channel);
     }
 

@@ -2,6 +2,7 @@ package io.shardfence.simulator.workload;
 
 import io.shardfence.fakes.Commands;
 import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.AuditQuery;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CommandReply;
 import io.shardfence.protocol.wire.MovesQuery;
@@ -201,7 +202,7 @@ public final class OperatorWorkload {
                 request.clone().setShards(ShardsQuery.getDefaultInstance()),
                 request.clone().setMoves(MovesQuery.getDefaultInstance()),
                 request.clone().setJobs(PageQuery.getDefaultInstance()),
-                request.clone().setAudit(PageQuery.newBuilder().setLimit(3)),
+                request.clone().setAudit(AuditQuery.newBuilder().setLimit(3)),
                 request.clone().setTimeline(TimelineQuery.getDefaultInstance()),
                 request.clone().setPlan(Commands.createDrain("plan", commands.drawShard())));
         switch (random.nextInt(5)) {

@@ -1,0 +1,46 @@
+package io.shardfence.cli.support;
+
+import io.shardfence.api.admin.AdminClient;
+import io.shardfence.config.ClusterFile;
+import io.shardfence.config.ConfigException;
+import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.LocalCommandRecord;
+import io.shardfence.protocol.wire.Outcome;
+import io.shardfence.protocol.wire.OutcomeStatus;
+import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Records the beginning of a command that reads or changes rows without a job. Such a command must also work while the coordinators are
+ * down, so a failure is only a warning to {@code notices}.
+ */
+public record LocalCommandAudit(Supplier<ClusterFile> fileLoader, Consumer<String> notices) {
+    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+    private static final int MAX_TEXT_LENGTH = 1_000;
+
+    public void recordCommand(String name, String source, String destination) {
+        Command command = Command.newBuilder()
+                .setId(CommandIds.generateId(name))
+                .setLocalCommand(LocalCommandRecord.newBuilder()
+                        .setName(name)
+                        .setSource(limitText(source))
+                        .setDestination(limitText(destination)))
+                .build();
+        Outcome outcome;
+        try (AdminClient admin = AdminClient.connect(fileLoader.get()).withTimeout(TIMEOUT)) {
+            outcome = admin.executeCommand(command).getOutcome();
+        } catch (ConfigException e) {
+            outcome = Outcomes.createRejected(String.valueOf(e.getMessage()));
+        }
+        if (outcome.getStatus() != OutcomeStatus.OUTCOME_STATUS_OK) {
+            notices.accept("warning: the audit log may lack this " + name + ": " + outcome.getReason());
+        }
+    }
+
+    private static String limitText(String text) {
+        String printable = Text.escapeUnprintable(text);
+        return printable.length() <= MAX_TEXT_LENGTH ? printable : printable.substring(0, MAX_TEXT_LENGTH) + "...";
+    }
+}

@@ -1,0 +1,93 @@
+package io.shardfence.cli.user;
+
+import io.shardfence.api.admin.AdminClient;
+import io.shardfence.api.admin.AdminException;
+import io.shardfence.cli.support.ChangeCommand;
+import io.shardfence.config.NodeEntry;
+import io.shardfence.protocol.Users;
+import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.CommandReply;
+import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.RemoveUserCommand;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/** A command that changes the users. It returns once the nodes have the change, so that the next login meets it. */
+abstract class UserChange extends ChangeCommand {
+    private static final Duration NODE_TIMEOUT = Duration.ofSeconds(2);
+    private static final long POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    /** Generates the password here, so that every attempt of the command has the same hash. */
+    final int submitWithPassword(
+            AdminClient admin, String idPrefix, Command.Builder command, String name, String successText) {
+        String password = Users.generatePassword(new SecureRandom());
+        CommandReply.Builder reply = submitChange(admin, idPrefix, Users.setPassword(command, password)).toBuilder();
+        switch (reply.getOutcome().getStatus()) {
+            case OUTCOME_STATUS_OK -> reply.setPassword(password);
+            case OUTCOME_STATUS_ID_CONFLICT ->
+                reply.getOutcomeBuilder()
+                        .setReason(reply.getOutcome().getReason()
+                                + ". Each call generates a password. If the earlier call's was lost, run: "
+                                + formatCommand("user rotate " + name));
+            default -> {}
+        }
+        return reportReply(reply.build(), () -> successText + " The password is shown only now:\n" + password);
+    }
+
+    final int submitRemoval(AdminClient admin, String name) {
+        Command.Builder command = Command.newBuilder()
+                .setRemoveUser(RemoveUserCommand.newBuilder().setName(name));
+        return reportReply(
+                submitChange(admin, "remove-user", command),
+                () -> Users.isFileUser(name)
+                        ? "Retired " + name + ", and closed its connections."
+                        : "Removed user " + name + ", and closed its connections.");
+    }
+
+    private CommandReply submitChange(AdminClient admin, String idPrefix, Command.Builder command) {
+        String name = command.hasAddUser()
+                ? command.getAddUser().getName()
+                : command.hasRotateUser()
+                        ? command.getRotateUser().getName()
+                        : command.getRemoveUser().getName();
+        if (!Users.isValidName(name)) {
+            throw new IllegalArgumentException("NAME must have " + Users.NAME_SYNTAX);
+        }
+        CommandReply reply = submitCommand(admin, idPrefix, command);
+        if (reply.getOutcome().hasTopologyVersion()) {
+            AdminClient nodeAdmin = admin.withTimeout(NODE_TIMEOUT);
+            long version = reply.getOutcome().getTopologyVersion();
+            List<String> behindNames = NodeCalls.callNodes(
+                            NodeCalls.listNodes(nodeAdmin, getClusterFile()),
+                            node -> awaitVersion(nodeAdmin, node, version) ? "" : node.name())
+                    .stream()
+                    .filter(behindName -> !behindName.isEmpty())
+                    .toList();
+            if (!behindNames.isEmpty()) {
+                printNotice(
+                        "warning: these nodes have not confirmed the change, and keep the earlier users until they reach the coordinators: "
+                                + String.join(", ", behindNames));
+            }
+        }
+        return reply;
+    }
+
+    private static boolean awaitVersion(AdminClient admin, NodeEntry node, long version) {
+        long deadlineNs = System.nanoTime() + NODE_TIMEOUT.toNanos();
+        try {
+            while (admin.getNode(node).getTopologyVersion() < version) {
+                if (System.nanoTime() - deadlineNs > 0) {
+                    return false;
+                }
+                LockSupport.parkNanos(POLL_INTERVAL_NS);
+            }
+            return true;
+        } catch (AdminException e) {
+            // The caller has ended its own credential.
+            return e.getOutcome().getStatus() == OutcomeStatus.OUTCOME_STATUS_REJECTED;
+        }
+    }
+}
