@@ -414,6 +414,22 @@ class RepositoryJobTest {
         return ids;
     }
 
+    @Test
+    void backupsAndASecondMergeGoOnDuringALongMerge() {
+        repository.delayMerge("backup-00003", 90_000);
+        sendRequest(repository.createScheduleRequest("on", 10_000));
+
+        simulation.getScheduler().runFor(100_000);
+        StatusReply status = simulation.readStatus();
+        assertThat(status.getTimeUs() - status.getBackupSchedule().getCutTimeUs()).isLessThan(10_000_000);
+        assertThat(repository.listMergedIds()).hasSizeGreaterThan(1).doesNotContain("backup-00003");
+
+        simulation.getScheduler().runFor(40_000);
+        assertThat(repository.listMergedIds()).startsWith("backup-00003");
+        assertThat(repository.listFullBackupIds()).containsExactly("backup-00000");
+        assertThat(simulation.readStatus().getBackupSchedule().getProblemsList()).isEmpty();
+    }
+
     private List<Integer> listServers() {
         return cluster.getTopology().getNodesList().stream()
                 .filter(node -> node.getRole() == NodeRole.NODE_ROLE_SERVER)

@@ -58,8 +58,8 @@ final class BackupCutter {
 
     /** No other job uses the repository, but a task of an earlier one may still be publishing. So only the log may decide to discard. */
     private void decidePendingBackups(List<String> pendingIds) {
-        PrepareBackup.Builder prepare = PrepareBackup.newBuilder().setFull(spec.getFull());
-        for (String id : pendingIds) {
+        PrepareBackup.Builder prepare = PrepareBackup.newBuilder().setFull(spec.getFull()).setScheduled(job.isScheduled());
+for (String id : pendingIds) {
             // A backup of a lost history may have been committed there, and may be all that is left of its rows.
             boolean abandons = hasBegun(id);
             driver.logEvent(
@@ -74,14 +74,26 @@ final class BackupCutter {
         }
         driver.continueWith(() -> driver.runTask(
                 RepositoryTask.newBuilder().setPrepareBackup(prepare.setTimeUs(context.getNowUs())),
-                this::beginBackup));
+                this::checkBase));
         job.requestAdvance();
     }
 
-    /** Raises the row version, so that the writes after the cut are told from those before it. */
-    private void beginBackup(TaskResult result) {
+    private void checkBase(TaskResult result) {
         prepared = result.getPrepared();
         state.setBackupId(prepared.getBackupId());
+        driver.checkBase(prepared.getBackupId(), prepared.getBaseRowVersion(), this::beginBackup, failure -> {
+            if (failure.getStatus() == OutcomeStatus.OUTCOME_STATUS_REJECTED) {
+                job.addNotice("taking a full backup, because " + failure.getReason());
+                prepared = prepared.toBuilder().clearBaseRowVersion().build();
+                beginBackup();
+            } else {
+                driver.failJob(failure);
+            }
+        });
+    }
+
+    /** Raises the row version, so that the writes after the cut are told from those before it. */
+    private void beginBackup() {
         job.logStep(StagedDriver.createStep(BackupDriver.createState(BackupDriver.CUTTING, state)));
         long[] beginTimeUs = {0};
         driver.logEvent(

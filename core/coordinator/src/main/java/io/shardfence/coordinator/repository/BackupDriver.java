@@ -1,5 +1,9 @@
 package io.shardfence.coordinator.repository;
 
+import io.shardfence.protocol.wire.Outcome;
+import io.shardfence.protocol.wire.CheckBase;
+import java.util.ArrayList;
+
 import com.google.protobuf.ByteString;
 import io.shardfence.coordinator.state.ActiveJob;
 import io.shardfence.coordinator.state.CommandActions;
@@ -47,7 +51,7 @@ final class BackupDriver extends StagedDriver {
         switch (state.getStage()) {
             case UPLOADING -> {
                 context.hitProbe(CoordinatorProbe.BACKUP_UPLOADING);
-                new BackupUploads(this, backup, () -> assembleBackup(backup)).start();
+                new BackupUploads(this, backup, () -> checkBase(backup.getBackupId(), backup.getBaseRowVersion(), () -> assembleBackup(backup), this::failJob)).start();
             }
             case PUBLISHING -> publishBackup(backup);
             default -> releaseCuts(backup.getBackupId(), () -> cutWhenFirst(backup.getLostCutCount()));
@@ -90,6 +94,40 @@ final class BackupDriver extends StagedDriver {
                 result -> callback.accept(
                         Objects.requireNonNull(result.reply()).getOutcome().getStatus()
                                 == OutcomeStatus.OUTCOME_STATUS_OK));
+    }
+
+    /**
+     * Has each server check that a share of the files on which the backup builds exists, and runs one of the callbacks. A scheduled backup
+     * leaves that to the schedule's verifications, which take at most a tenth of the time.
+     */
+    void checkBase(String backupId, int baseRowVersion, Runnable onSuccess, Consumer<Outcome> onFailure) {
+        if (baseRowVersion == 0 || job.isScheduled()) {
+            onSuccess.run();
+            return;
+        }
+        waitUntil("a live server", () -> !listUsableServers().isEmpty(), () -> {
+            List<Integer> servers = listUsableServers();
+            CheckBase.Builder item = CheckBase.newBuilder().setBackupId(backupId).setItemCount(servers.size());
+            List<Outcome> outcomes = new ArrayList<>();
+            Consumer<Outcome> onItemEnd = outcome -> {
+                outcomes.add(outcome);
+                if (outcomes.size() == servers.size()) {
+                    outcomes.stream()
+                            .filter(ended -> ended.getStatus() != OutcomeStatus.OUTCOME_STATUS_OK)
+                            .findFirst()
+                            .ifPresentOrElse(onFailure, onSuccess);
+                }
+            };
+            getScope().forEachIndex(
+                    servers.size(),
+                    index -> runTask(
+                            RepositoryTask.newBuilder().setCheckBase(item.setIndex(index)),
+                            servers,
+                            index,
+                            result -> onItemEnd.accept(result.getOutcome()),
+                            onItemEnd),
+                    () -> {});
+        });
     }
 
     void takeNewCut(BackupState lost, String reason) {

@@ -1,5 +1,7 @@
 package io.shardfence.coordinator.repository;
 
+import io.shardfence.protocol.wire.MergeSpec;
+
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.context.Proposer;
 import io.shardfence.coordinator.state.ClusterState;
@@ -22,7 +24,7 @@ public final class BackupScheduler {
     private static final long CHECK_INTERVAL_MS = 200;
 
     private static final long MAX_RETRY_DELAY_US = 60_000_000;
-    /** A verification and its prune begin no sooner than this many times their last duration after the previous ones. */
+    /** A verification or a prune begins no sooner than this many times the duration of the previous one after that began. */
     private static final int CHECK_DUTY_DIVISOR = 10;
 
     private final LeaderContext context;
@@ -46,7 +48,7 @@ public final class BackupScheduler {
             if (!record.getBackupFailure().isEmpty()) {
                 described.addProblems("its last backup failed: " + record.getBackupFailure());
             }
-            Stream.of(record.getVerifyJob(), record.getPruneJob())
+            Stream.of(record.getVerifyJob(), record.getPruneJob(), record.getMergeJob(), record.getEarlierMergeJob())
                     .map(id -> getJob(state, id))
                     .filter(Job::hasFailure)
                     .forEach(job -> described.addProblems("its last " + job.getKind() + " failed: "
@@ -68,9 +70,8 @@ public final class BackupScheduler {
         }
         nextCheckMs = context.getNowMs() + CHECK_INTERVAL_MS;
         beginBackupIfDue(record.get());
-        if (record.get().getSchedule().hasRetention()) {
-            beginCheckIfDue(record.get());
-        }
+        beginMergeIfDue(record.get());
+beginCheckIfDue(record.get());
     }
 
     /** The next backup must be published before the last cut is too old, even if it takes twice as long, and meets a failover. */
@@ -88,6 +89,16 @@ public final class BackupScheduler {
         }
     }
 
+    /** A merge of the oldest layer can take hours, so a second one may merge the layers that are added meanwhile. */
+    private void beginMergeIfDue(BackupScheduleState record) {
+        Job last = getJob(context.state(), record.getMergeJob());
+        Job earlier = getJob(context.state(), record.getEarlierMergeJob());
+        boolean mayBegin = !isActive(last) || (!isActive(earlier) && last.getStage().equals(MergeDriver.MERGING));
+        if (record.getNeedsMerge() && !record.getNeedsFullBackup() && mayBegin) {
+            beginJob(record, BeginRepositoryJobCommand.newBuilder().setMerge(MergeSpec.getDefaultInstance()));
+        }
+    }
+
     /** As in the nightly script, only a successful verification is followed by a prune. */
     private void beginCheckIfDue(BackupScheduleState record) {
         Job verify = getJob(context.state(), record.getVerifyJob());
@@ -95,19 +106,25 @@ public final class BackupScheduler {
         if (isActive(verify) || isActive(prune)) {
             return;
         }
-        long checkDurationUs = Math.max(verify.getEndTimeUs(), prune.getEndTimeUs()) - verify.getBeginTimeUs();
-        if (verify.hasResult() && prune.getBeginTimeUs() < verify.getEndTimeUs()) {
+if (record.getSchedule().hasRetention()
+                && verify.hasResult()
+                && prune.getBeginTimeUs() < verify.getEndTimeUs()
+                && mayRepeat(prune)) {
             beginJob(
                     record,
                     BeginRepositoryJobCommand.newBuilder()
                             .setPrune(record.getSchedule().getRetention()));
         } else if (record.getPublishTimeUs() > verify.getBeginTimeUs()
-                && context.getNowUs() >= verify.getBeginTimeUs() + CHECK_DUTY_DIVISOR * checkDurationUs) {
+                && mayRepeat(verify)) {
             beginJob(
                     record,
                     BeginRepositoryJobCommand.newBuilder()
                             .setVerify(VerifySpec.newBuilder().setOnlyNew(true)));
         }
+    }
+
+    private boolean mayRepeat(Job ended) {
+        return context.getNowUs() >= ended.getBeginTimeUs() + CHECK_DUTY_DIVISOR * (ended.getEndTimeUs() - ended.getBeginTimeUs());
     }
 
     private void beginJob(BackupScheduleState record, BeginRepositoryJobCommand.Builder job) {

@@ -21,7 +21,7 @@ final class PruneDriver extends StagedDriver {
         } else {
             runTask(
                     RepositoryTask.newBuilder()
-                            .setPlanPrune(job.getRecord().getCommand().getPrune()),
+                            .setChecksOnlySuccessors(job.isScheduled()).setPlanPrune(job.getRecord().getCommand().getPrune()),
                     planned -> endStage(createStep(RepositoryJobState.newBuilder()
                                     .setStage(DELETING)
                                     .setPrune(planned.getPrunePlan()))

@@ -90,7 +90,8 @@ public final class RepositoryJobs {
             case RESTORE, IMPORT -> new LoadJobDriver(job);
             case BACKUP -> new BackupDriver(job, calls);
             case VERIFY -> new VerifyDriver(job, calls);
-            case PRUNE -> new PruneDriver(job, calls);
+            case MERGE -> new MergeDriver(job, calls);
+case PRUNE -> new PruneDriver(job, calls);
             case SPEC_NOT_SET -> () -> job.failJob(Outcomes.createRejected("this version has no driver for the job"));
         };
     }

@@ -179,18 +179,22 @@ public final class RunningJob {
 
     /** Lets the record of the command in {@code action} expire, if the schedule began this job. */
     CoordinatorAction.Builder markIfScheduled(CoordinatorAction action) {
-        return getRecord().getCommand().getSubmission().getScheduled()
+        return isScheduled()
                 ? action.toBuilder().setScheduledJob(getId())
                 : action.toBuilder();
     }
 
     /** Returns whether the job still uses the marker of its schedule. */
     boolean lacksOwnMarker() {
-        return getRecord().getCommand().getSubmission().getScheduled()
+        return isScheduled()
                 && getRecord().getMarker().isEmpty();
     }
 
-    boolean hasUnappliedStep() {
+    boolean isScheduled() {
+return getRecord().getCommand().getSubmission().getScheduled();
+}
+
+boolean hasUnappliedStep() {
         return unappliedCount > 0;
     }
 

@@ -21,7 +21,7 @@ record RepositoryJobValidator(CommandValidator validator, Problems problems) {
         problems.checkRange("submission.timeout_ms", job.getSubmission().getTimeoutMs(), 1, Long.MAX_VALUE / 16);
         // The marker also proves that the caller can write to the repository that the servers are to change.
         problems.checkCondition(
-                !(job.hasBackup() || job.hasVerify() || job.hasPrune())
+                !(job.hasBackup() || job.hasVerify() || job.hasPrune() || job.hasMerge())
                         || !job.getSubmission().getMarker().isEmpty(),
                 "submission.marker is required");
         switch (job.getSpecCase()) {
@@ -30,7 +30,8 @@ record RepositoryJobValidator(CommandValidator validator, Problems problems) {
                 problems.checkRange("max_pause_ms", job.getBackup().getMaxPauseMs(), 0, Limits.MAX_CUT_PAUSE_MS);
             }
             case VERIFY -> validator.checkOptionalName("backup", job.getVerify().getBackup());
-            case PRUNE -> checkRetention(job.getPrune());
+            case MERGE -> {}
+case PRUNE -> checkRetention(job.getPrune());
             case RESTORE -> {
                 checkLoad(job.getRestore());
                 problems.checkRange("restore_version", job.getRestore().getRestoreVersion(), 1, Long.MAX_VALUE);

@@ -76,15 +76,23 @@ public final class ScheduleActions {
             return false;
         }
         BackupScheduleState.Builder updated = record.toBuilder();
-        record = (job.hasBackup()
-                        ? updated.setBackupJob(id)
-                        : job.hasVerify() ? updated.setVerifyJob(id) : updated.setPruneJob(id))
-                .build();
+        switch (job.getSpecCase()) {
+            case BACKUP -> updated.setBackupJob(id);
+            case VERIFY -> updated.setVerifyJob(id);
+            case MERGE -> {
+                if (state.jobs.findActive(record.getEarlierMergeJob()) == null) {
+                    updated.setEarlierMergeJob(state.jobs.findActive(record.getMergeJob()) == null ? "" : record.getMergeJob());
+                }
+                updated.setMergeJob(id).setNeedsMerge(false);
+            }
+            default -> updated.setPruneJob(id);
+        }
+        record = updated.build();
         return true;
     }
 
     void onJobEnded(Job job) {
-        if (job.getId().equals(record.getVerifyJob())
+        if (List.of(record.getVerifyJob(), record.getMergeJob(), record.getEarlierMergeJob()).contains(job.getId())
                 && job.getFailure().getStatus() == OutcomeStatus.OUTCOME_STATUS_REJECTED) {
             // An increment on a damaged layer cannot be restored either.
             record = record.toBuilder().setNeedsFullBackup(true).build();
@@ -99,9 +107,9 @@ public final class ScheduleActions {
                     .setCutTimeUs(job.getResult().getBackup().getTimeUs())
                     .setNeedsFullBackup(record.getNeedsFullBackup()
                             && job.getResult().getBackup().getIncremental())
-                    .setPublishTimeUs(job.getEndTimeUs())
+                    .setNeedsMerge(job.getResult().getBackup().getNeedsMerge()).setPublishTimeUs(job.getEndTimeUs())
                     .setDurationUs(job.getEndTimeUs() - job.getBeginTimeUs());
-            records.deleteOldRecords(List.of(record.getBackupJob(), record.getVerifyJob(), record.getPruneJob()));
+            records.deleteOldRecords(List.of(record.getBackupJob(), record.getVerifyJob(), record.getPruneJob(), record.getMergeJob(), record.getEarlierMergeJob()));
         }
         record = updated.build();
     }

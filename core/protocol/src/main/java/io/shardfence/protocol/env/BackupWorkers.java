@@ -25,7 +25,10 @@ public interface BackupWorkers {
     /** {@code listener} runs once. Its result counts only if its progress is complete. */
     Scheduler.Cancellable startTask(RepositoryTask task, BiConsumer<WorkProgress, TaskResult> listener);
 
-    /** {@code deleteVersions} are those that {@code reader} can read besides the rows. */
+    /** Verifications and merges charge {@code limit} for the bytes that they read. */
+default void limitReads(TokenBucket limit) {}
+
+/** {@code deleteVersions} are those that {@code reader} can read besides the rows. */
     record CutSource(ShardCut cut, boolean incremental, List<Integer> deleteVersions, CutReader reader) {}
 
     interface CutReader {

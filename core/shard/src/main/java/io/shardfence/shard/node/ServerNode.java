@@ -1,5 +1,7 @@
 package io.shardfence.shard.node;
 
+import io.shardfence.transfer.Direction;
+
 import io.shardfence.protocol.CoordinatorTokens;
 import io.shardfence.protocol.LatencyRecorder;
 import io.shardfence.protocol.NodeHistory;
@@ -222,7 +224,8 @@ public final class ServerNode implements Endpoint {
 
     /** Without {@code workers}, the server refuses to upload backups. */
     public void setBackupWorkers(BackupWorkers workers) {
-        server.backupWork().setWorkers(workers);
+        workers.limitReads(server.pacer().getBucket(Direction.INBOUND));
+server.backupWork().setWorkers(workers);
     }
 
     /** Without {@code workers}, the server builds no table files for restores and imports. */

@@ -23,7 +23,8 @@ public final class JobReports {
             tree.put("history_id", backup.getHistoryId());
         }
         tree.put("incremental", backup.getIncremental());
-        tree.put("uploaded_row_count", backup.getUploadedRowCount());
+        tree.put("layer_count", backup.getLayerCount());
+tree.put("uploaded_row_count", backup.getUploadedRowCount());
         tree.put("added_byte_count", backup.getAddedByteCount());
         tree.put("total_byte_count", backup.getTotalByteCount());
         tree.put("unconfirmed_shards", backup.getUnconfirmedShardsList());
@@ -32,7 +33,11 @@ public final class JobReports {
 
     public static Map<String, Object> createResultTree(String location, String clusterId, JobResult result) {
         Map<String, Object> tree = createOkTree();
-        if (result.hasPrune()) {
+        if (result.hasMerge()) {
+            tree.put("merged_layer_count", result.getMerge().getMergedLayerCount());
+            tree.put("added_byte_count", result.getMerge().getAddedByteCount());
+            return tree;
+        } else if (result.hasPrune()) {
             PruneSummary prune = result.getPrune();
             tree.put("deleted", prune.getDeletedList());
             tree.put("kept", prune.getKeptList());

@@ -1,5 +1,8 @@
 package io.shardfence.backup.job;
 
+import org.jspecify.annotations.Nullable;
+import io.shardfence.protocol.env.TokenBucket;
+
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.backup.repository.Catalog;
 import io.shardfence.backup.repository.JobMarkers;
@@ -47,10 +50,15 @@ public final class ServerWorkers implements BackupWorkers {
     /** No upload waits for a verification. */
     private final ExecutorService verifyThreads =
             Executors.newFixedThreadPool(THREAD_COUNT, ServerWorkers::createThread);
+    /** A short merge of new layers does not wait for a long one of old layers, which has one item on each server. */
+    private final ExecutorService mergeThreads = Executors.newFixedThreadPool(THREAD_COUNT, ServerWorkers::createThread);
+
     /** For the other tasks, which must not wait for one that hangs on another repository. {@code ServerTasks} bounds their number. */
     private final ExecutorService taskThreads = Executors.newCachedThreadPool(ServerWorkers::createThread);
 
-    private interface Work {
+    private volatile @Nullable TokenBucket readLimit;
+
+private interface Work {
         WorkProgress.Builder run(Repository repository, Consumer<WorkProgress.Builder> reporter)
                 throws IOException, InterruptedException;
     }
@@ -58,6 +66,11 @@ public final class ServerWorkers implements BackupWorkers {
     public ServerWorkers(ClusterFile clusterFile, Executor logicExecutor) {
         this.clusterFile = clusterFile;
         this.logicExecutor = logicExecutor;
+    }
+
+    @Override
+    public void limitReads(TokenBucket limit) {
+        readLimit = limit;
     }
 
     @Override
@@ -84,18 +97,22 @@ public final class ServerWorkers implements BackupWorkers {
     public Scheduler.Cancellable startTask(RepositoryTask task, BiConsumer<WorkProgress, TaskResult> listener) {
         AtomicReference<TaskResult> result = new AtomicReference<>(TaskResult.getDefaultInstance());
         Work work = (repository, reporter) -> {
+            TokenBucket limit = readLimit;
+            if (limit != null && (task.hasVerifyItem() || task.hasMergeItem())) {
+                repository.limitReads(limit);
+            }
             result.set(RepositoryTasks.runForJob(repository, task));
             return WorkProgress.newBuilder();
         };
         return startTask(
-                task.hasVerifyItem() ? verifyThreads : taskThreads,
+                task.hasVerifyItem() ? verifyThreads : task.hasMergeItem() ? mergeThreads : taskThreads,
                 task.getRepository(),
                 progress -> listener.accept(progress, Objects.requireNonNull(result.get())),
                 reporter -> {
                     WorkProgress.Builder progress = runWork(task.getRepository(), work, reporter);
                     // The command can verify or prune by itself, so it does not wait for a mount.
                     return progress.setRejected(
-                            progress.getLacksRepository() && (task.hasPlanVerify() || task.hasPlanPrune()));
+                            progress.getLacksRepository() && (task.hasPlanVerify() || task.hasPlanPrune() || task.hasPlanMerge()));
                 });
     }
 

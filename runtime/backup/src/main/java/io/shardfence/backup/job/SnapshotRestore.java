@@ -1,5 +1,7 @@
 package io.shardfence.backup.job;
 
+import io.shardfence.backup.repository.RunWriter;
+
 import io.shardfence.api.backup.BackupSet;
 import io.shardfence.api.backup.ParallelTasks;
 import io.shardfence.api.backup.RestoreSource;
@@ -82,7 +84,7 @@ public final class SnapshotRestore implements RestoreSource, Closeable {
     }
 
     private PartSummary convertSnapshot(SnapshotInfo snapshot) throws IOException, InterruptedException {
-        TemporaryBackup.RunWriter run = files.createRun();
+        RunWriter run = files.createRun();
         try {
             SnapshotReader.readVerifiedSnapshot(snapshot, (key, value) -> {
                 try {

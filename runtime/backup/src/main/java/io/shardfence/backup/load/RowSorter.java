@@ -1,5 +1,7 @@
 package io.shardfence.backup.load;
 
+import io.shardfence.backup.repository.RunWriter;
+
 import com.google.protobuf.ByteString;
 import io.shardfence.api.backup.ParallelTasks;
 import io.shardfence.api.backup.RowCounter;
@@ -157,7 +159,7 @@ public final class RowSorter {
     /** Empties {@code rows}. The sort is stable, so the rows of one key keep the order of the file. */
     private BackupRun writeRun(List<SortedRow> rows) {
         rows.sort(ROW_ORDER);
-        TemporaryBackup.RunWriter run = output.createRun();
+        RunWriter run = output.createRun();
         try {
             for (int index = 0; index < rows.size(); index++) {
                 int rivalIndex = lastRowPrevails ? index + 1 : index - 1;

@@ -1,5 +1,8 @@
 package io.shardfence.backup.repository;
 
+import io.shardfence.protocol.wire.BlobReference;
+import io.shardfence.protocol.wire.CheckBase;
+
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.backup.BackupCut;
 import io.shardfence.api.backup.Failures;
@@ -25,8 +28,11 @@ import java.util.function.Consumer;
  * while the first still runs. See journal/decisions/backup-repository.md for their order.
  */
 public final class BackupSteps {
-    /** Bounds the cost of reading a backup, and how long a pruned backup's files stay. */
-    private static final int MAX_LAYER_COUNT = 32;
+    /** Without merges, this bounds the cost of reading a backup, and how long a pruned backup's files stay. */
+    private static final int MAX_UNMERGED_LAYER_COUNT = 32;
+
+    /** Only reached if merges keep failing. */
+    private static final int MAX_LAYER_COUNT = 256;
 
     private final Repository repository;
     private final Catalog catalog;
@@ -54,7 +60,7 @@ public final class BackupSteps {
             }
         }
         String id = catalog.createBackupId(request.getTimeUs());
-        BackupManifest base = writePending(id, request.getFull());
+        BackupManifest base = writePending(id, request);
         BackupManifest predecessor = base.getLayersCount() > 0 ? base : findNewestBackup();
         return PreparedBackup.newBuilder()
                 .setBackupId(id)
@@ -64,8 +70,18 @@ public final class BackupSteps {
                 .build();
     }
 
+    /** Throws an {@link AdminException} that names a missing or truncated file. A backup that is no longer pending fails at its assembly. */
+    public void checkBase(CheckBase item) throws IOException, InterruptedException {
+        List<BlobReference> layers = catalog.findPending(item.getBackupId())
+                .map(pending -> pending.getManifest().getLayersList())
+                .orElse(List.of());
+        FileCheck.checkParts(
+                repository,
+                FileCheck.selectShare(FileCheck.listParts(repository, layers), item.getIndex(), item.getItemCount()));
+    }
+
     /**
-     * Checks the uploaded parts and every file that the backup needs, and stores its manifest in its pending record.
+     * Checks the uploaded parts and their files, and stores its manifest in its pending record.
      *
      * @throws AdminException {@code id_conflict} if another process has discarded or overtaken the backup, so that it needs a new cut
      */
@@ -174,9 +190,9 @@ public final class BackupSteps {
     }
 
     /** Returns the base, or the default instance for a full backup. */
-    private BackupManifest writePending(String id, boolean full) throws IOException, InterruptedException {
-        BackupManifest base =
-                (full ? Optional.<BackupManifest>empty() : findBase()).orElse(BackupManifest.getDefaultInstance());
+    private BackupManifest writePending(String id, PrepareBackup request) throws IOException {
+BackupManifest base =
+                (request.getFull() ? Optional.<BackupManifest>empty() : findBase(request.getScheduled())).orElse(BackupManifest.getDefaultInstance());
         catalog.writePending(PendingBackup.newBuilder()
                 .setBaseRowVersion(base.getRowVersion())
                 .setManifest(base.toBuilder()
@@ -186,7 +202,7 @@ public final class BackupSteps {
         if (base.getLayersCount() > 0
                 && catalog.findManifest(base.getBackupId()).isEmpty()) {
             // A prune has deleted the base, perhaps without seeing that this backup needs it.
-            return writePending(id, full);
+            return writePending(id, request);
         }
         return base;
     }
@@ -201,19 +217,22 @@ public final class BackupSteps {
         }
     }
 
-    private Optional<BackupManifest> findBase() throws IOException, InterruptedException {
+    private Optional<BackupManifest> findBase(boolean scheduled) throws IOException {
         if (catalog.listBackupIds().isEmpty()) {
             return Optional.empty();
         }
         String reason;
         try {
-            BackupManifest newest = catalog.readManifest(null);
+            BackupManifest newest = Layers.applyMerges(repository, catalog.readManifest(null));
+            long unmergedCount = newest.getLayersList().stream().takeWhile(layer -> !Layers.isMerged(layer)).count();
             if (newest.getLayersCount() >= MAX_LAYER_COUNT) {
-                reason = "the last " + (MAX_LAYER_COUNT - 1) + " were incremental";
+                reason = "backup " + newest.getBackupId() + " has " + newest.getLayersCount() + " layers";
+            } else if (!scheduled && unmergedCount >= MAX_UNMERGED_LAYER_COUNT) {
+                reason = "the last " + (MAX_UNMERGED_LAYER_COUNT - 1) + " were incremental";
             } else if (newest.getCutsCount() == 0) {
                 reason = "backup " + newest.getBackupId() + " is of an earlier release, and does not name its history";
             } else {
-                FileCheck.checkLayers(repository, newest.getLayersList());
+                
                 return Optional.of(newest);
             }
         } catch (AdminException e) {

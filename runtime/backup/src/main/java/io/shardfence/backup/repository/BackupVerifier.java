@@ -95,9 +95,7 @@ public final class BackupVerifier {
     }
 
     private static List<PartSummary> selectShare(List<PartSummary> parts, VerifyItem item) {
-        return IntStream.iterate(item.getIndex(), index -> index < parts.size(), index -> index + item.getItemCount())
-                .mapToObj(parts::get)
-                .toList();
+return FileCheck.selectShare(parts, item.getIndex(), item.getItemCount());
     }
 
     private void writeRecord(PartSummary part) {

@@ -79,7 +79,7 @@ public final class Catalog {
                 .setBackup(manifest.getBackupId())
                 .setTimeUs(manifest.getTimeUs())
                 .setMapVersion(manifest.getMapVersion())
-                .setIncremental(manifest.getLayersCount() > 1)
+                .setIncremental(manifest.getLayersCount() > 1).setLayerCount(manifest.getLayersCount()).setNeedsMerge(MergePolicy.needsMerge(manifest))
                 .setUploadedRowCount(manifest.getUploadedRowCount())
                 .setAddedByteCount(manifest.getAddedByteCount())
                 .setTotalByteCount(manifest.getTotalByteCount())
@@ -240,9 +240,12 @@ public final class Catalog {
 
     /** Writes the backup's layer, and checks all the files that it needs. Every shard must have uploaded its part. */
     public BackupManifest createManifest(PendingBackup pending) throws IOException, InterruptedException {
-        return createManifest(pending, readParts(pending.getManifest().getBackupId(), pending.getCutsCount()));
+        BackupManifest manifest = createManifest(pending, readParts(pending.getManifest().getBackupId(), pending.getCutsCount()));
+        FileCheck.checkLayers(repository, manifest.getLayersList().subList(1, manifest.getLayersCount()));
+        return manifest;
     }
 
+    /** As {@link #createManifest(PendingBackup)}, but checks only the files of the backup's own layer. */
     BackupManifest createManifest(PendingBackup pending, List<PartSummary> uploadedParts)
             throws IOException, InterruptedException {
         String id = pending.getManifest().getBackupId();
@@ -257,11 +260,10 @@ public final class Catalog {
         BlobReference layer = repository.writeRecord(
                 FileBuffer.createUniqueName(getDataDirectory(id) + "/layer"),
                 BackupLayer.newBuilder().addAllParts(List.of(parts)).build());
-        long byteCount = layer.getLength()
-                + Stream.of(parts).mapToLong(PartSummary::getStoredByteCount).sum();
+        long byteCount = Layers.sumBytes(layer, List.of(parts));
         BackupManifest.Builder manifest = pending.getManifest().toBuilder()
                 .clearLayers()
-                .addLayers(layer)
+                .addLayers(layer).clearLayerByteCounts().addLayerByteCounts(byteCount)
                 .setAddedByteCount(byteCount)
                 .setUploadedRowCount(
                         Stream.of(parts).mapToLong(PartSummary::getRowCount).sum());
@@ -271,13 +273,13 @@ public final class Catalog {
                 .forEach(unconfirmedShards::add);
         if (Stream.of(parts).anyMatch(PartSummary::getIncremental)) {
             unconfirmedShards.addAll(manifest.getUnconfirmedShardsList());
-            manifest.addAllLayers(SplitLayers.refineLayers(repository, pending.getManifest()))
+            manifest.addAllLayers(Layers.refineLayers(repository, pending.getManifest())).addAllLayerByteCounts(pending.getManifest().getLayerByteCountsList())
                     .setTotalByteCount(manifest.getTotalByteCount() + byteCount);
         } else {
             manifest.setTotalByteCount(byteCount);
         }
-        FileCheck.checkLayers(repository, manifest.getLayersList());
-        return manifest.clearUnconfirmedShards()
+        FileCheck.checkLayers(repository, List.of(layer));
+return manifest.clearUnconfirmedShards()
                 .addAllUnconfirmedShards(unconfirmedShards)
                 .build();
     }

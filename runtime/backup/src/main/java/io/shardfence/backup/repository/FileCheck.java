@@ -1,5 +1,9 @@
 package io.shardfence.backup.repository;
 
+import java.util.stream.Collectors;
+import java.util.Set;
+import java.util.stream.IntStream;
+
 import io.shardfence.api.backup.ParallelTasks;
 import io.shardfence.api.backup.RowCounter;
 import io.shardfence.protocol.wire.BackupLayer;
@@ -93,6 +97,18 @@ public final class FileCheck {
                     .getRowsList()
                     .forEach(row -> counter.acceptRow(row.getKey(), row.getValue()));
         }
+    }
+
+    /** Two layers name the same parts exactly if they lie in the same directory. */
+    static Set<String> listDirectories(List<BlobReference> layers) {
+        return layers.stream().map(FileCheck::getDirectory).collect(Collectors.toSet());
+    }
+
+    /** Returns the share {@code index} of {@code shareCount} disjoint ones. */
+    static List<PartSummary> selectShare(List<PartSummary> parts, int index, int shareCount) {
+        return IntStream.iterate(index, partIndex -> partIndex < parts.size(), partIndex -> partIndex + shareCount)
+                .mapToObj(parts::get)
+                .toList();
     }
 
     static String getDirectory(BlobReference reference) {

@@ -33,10 +33,6 @@ import org.jspecify.annotations.Nullable;
  * continues. Two writers of one part only repeat work: every version of the progress names complete files of the same cut.
  */
 public final class PartWriter {
-    private static final int BLOCK_BYTES = 384 << 10;
-    /** Bounds a block of tiny rows. */
-    private static final int ROW_OVERHEAD_BYTES = 16;
-
     /** One connection to S3 is slower than a disk. Each pending file is in memory. */
     private static final int MAX_PENDING_FILE_COUNT = 2;
 
@@ -50,13 +46,11 @@ public final class PartWriter {
     private final int maxFileBytes;
     private final String directory;
     private final BackupPart.Builder part = BackupPart.newBuilder();
-    private final RowList.Builder block = RowList.newBuilder();
-    private final BlockIndex.Builder index = BlockIndex.newBuilder();
+    
     private final ExecutorService writers = Executors.newFixedThreadPool(MAX_PENDING_FILE_COUNT);
     private final Queue<PendingFile> pendingFiles = new ArrayDeque<>();
     private final SlabPool slabs = new SlabPool();
-    private FileBuffer file;
-    private int blockBytes;
+    private DataFile file;
     private long storedRowCount;
 
     /** {@code progress} is true once this file and all earlier ones are written. */
@@ -100,9 +94,9 @@ public final class PartWriter {
                 for (Row row : page.rows().get()) {
                     checkRow(row);
                     previous = checkOrder(previous, row);
-                    addRow(row);
+                    addRow(previous.getPosition(), row);
                 }
-                if (next == null || file.getContents().size() >= maxFileBytes) {
+                if (next == null || file.getByteCount() >= maxFileBytes) {
                     finishFile(run, next);
                 }
                 scannedByteCount += page.scannedByteCount();
@@ -146,51 +140,28 @@ public final class PartWriter {
         return page;
     }
 
-    private void addRow(Row row) {
-        int rowBytes = row.getKey().size() + row.getValue().size();
-        part.setRowCount(part.getRowCount() + 1).setByteCount(part.getByteCount() + rowBytes);
-        block.addRows(row);
-        blockBytes += ROW_OVERHEAD_BYTES + rowBytes;
-        if (blockBytes >= BLOCK_BYTES) {
-            finishBlock();
-        }
-    }
-
-    private void finishBlock() {
-        if (block.getRowsCount() > 0) {
-            index.addBlocks(BlobSpan.newBuilder()
-                    .setBlob(file.appendBlob(block.build(), slabs::copyBlob).toBuilder()
-                            .clearFile())
-                    .setFirstPosition(Positions.hashKey(block.getRows(0).getKey()))
-                    .setLastPosition(Positions.hashKey(
-                            block.getRows(block.getRowsCount() - 1).getKey())));
-            block.clear();
-            blockBytes = 0;
-        }
+    private void addRow(long position, Row row) {
+        part.setRowCount(part.getRowCount() + 1)
+                .setByteCount(part.getByteCount() + row.getKey().size() + row.getValue().size());
+        file.addRow(position, row);
     }
 
     private void finishFile(BackupRun.Builder run, @Nullable RowCursor next) throws IOException, InterruptedException {
-        finishBlock();
         if (next == null) {
             run.clearNext();
         } else {
             run.setNext(next);
         }
-        if (index.getBlocksCount() == 0) {
-            return;
-        }
-        run.addFiles(BlobSpan.newBuilder()
-                .setBlob(file.appendBlob(index.build()))
-                .setFirstPosition(index.getBlocks(0).getFirstPosition())
-                .setLastPosition(index.getBlocks(index.getBlocksCount() - 1).getLastPosition()));
+if (file.isEmpty()) { return; }
+run.addFiles(file.finishFile());
         awaitFiles(MAX_PENDING_FILE_COUNT - 1);
-        FileBuffer finished = file;
+        FileBuffer finished = file.getBuffer();
         Future<?> write = writers.submit(() -> {
             repository.writeFile(finished);
             return null;
         });
         pendingFiles.add(new PendingFile(write, part.build(), slabs.sealSlabs()));
-        index.clear();
+        
         file = createDataFile();
     }
 
@@ -205,28 +176,32 @@ public final class PartWriter {
     }
 
     private void writeSummary() throws IOException {
-        BlobReference reference =
-                repository.writeRecord(FileBuffer.createUniqueName(directory + "/part"), part.build());
-        long dataByteCount = part.getRunsList().stream()
-                .flatMap(run -> run.getFilesList().stream())
-                .mapToLong(span -> FileBuffer.getFileSize(span.getBlob()))
-                .sum();
-        repository.writeRecord(
+repository.writeRecord(
                 Catalog.getSummaryFile(backupId, source.cut().getShard()),
-                PartSummary.newBuilder()
-                        .setPart(reference)
+                writePartFile(repository, directory, part.build())
                         .addAllChunks(source.cut().getChunksList())
-                        .setIncremental(part.getIncremental())
-                        .setUnconfirmed(part.getUnconfirmed())
                         .setCut(source.cut().toBuilder().clearChunks())
-                        .setRowCount(part.getRowCount())
-                        .setStoredByteCount(dataByteCount + reference.getLength())
                         .build());
         repository.store.deleteFile(getProgressFile());
     }
 
-    private FileBuffer createDataFile() {
-        return repository.createFileBuffer(FileBuffer.createUniqueName(directory + "/rows"));
+    /** Writes the list of the files of {@code part}, and returns its summary without chunks. */
+    static PartSummary.Builder writePartFile(Repository repository, String directory, BackupPart part) throws IOException {
+        BlobReference reference = repository.writeRecord(FileBuffer.createUniqueName(directory + "/part"), part);
+        long dataByteCount = part.getRunsList().stream()
+                .flatMap(run -> run.getFilesList().stream())
+                .mapToLong(span -> FileBuffer.getFileSize(span.getBlob()))
+                .sum();
+        return PartSummary.newBuilder()
+                .setPart(reference)
+                .setIncremental(part.getIncremental())
+                .setUnconfirmed(part.getUnconfirmed())
+                .setRowCount(part.getRowCount())
+                .setStoredByteCount(dataByteCount + reference.getLength());
+    }
+
+    private DataFile createDataFile() {
+        return repository.createDataFile(directory, slabs);
     }
 
     private String getProgressFile() {

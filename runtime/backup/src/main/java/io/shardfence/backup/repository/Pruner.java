@@ -1,5 +1,9 @@
 package io.shardfence.backup.repository;
 
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.NavigableSet;
+
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.backup.Failures;
 import io.shardfence.protocol.wire.BackupManifest;
@@ -26,7 +30,15 @@ public final class Pruner {
     private final Repository repository;
     private final Catalog catalog;
 
+    private final boolean checksOnlySuccessors;
+
     public Pruner(Repository repository, Catalog catalog) {
+        this(repository, catalog, false);
+    }
+
+    /** With {@code checksOnlySuccessors}, the cost of a plan does not grow with the backups to keep, of which a schedule has hundreds. */
+    public Pruner(Repository repository, Catalog catalog, boolean checksOnlySuccessors) {
+        this.checksOnlySuccessors = checksOnlySuccessors;
         this.repository = repository;
         this.catalog = catalog;
     }
@@ -161,9 +173,11 @@ public final class Pruner {
     private void checkSuccessors(List<String> prunedIds, List<String> keptIds)
             throws IOException, InterruptedException {
         List<BackupManifest> kept = readManifests(keptIds);
-        FileCheck.checkLayers(
-                repository,
-                kept.stream()
+        NavigableSet<String> sortedIds = new TreeSet<>(keptIds);
+        Set<String> checkedIds = checksOnlySuccessors
+                ? prunedIds.stream().map(sortedIds::higher).filter(Objects::nonNull).collect(Collectors.toSet())
+                : sortedIds;
+        FileCheck.checkLayers(repository, kept.stream().filter(manifest -> checkedIds.contains(manifest.getBackupId()))
                         .flatMap(manifest -> manifest.getLayersList().stream())
                         .distinct()
                         .toList());
@@ -201,20 +215,20 @@ public final class Pruner {
      */
     private void requireIntactSuccessor(List<String> prunedIds, List<BackupManifest> kept)
             throws IOException, InterruptedException {
-        List<Set<String>> prunedDataIds = new ArrayList<>();
+        List<Set<String>> prunedDirectories = new ArrayList<>();
         for (String id : prunedIds) {
             try {
-                catalog.findManifest(id).ifPresent(manifest -> prunedDataIds.add(listDataIds(manifest)));
+                catalog.findManifest(id).ifPresent(manifest -> prunedDirectories.add(FileCheck.listDirectories(manifest.getLayersList())));
             } catch (AdminException e) {
                 // One failed read does not prove damage, so the backup counts as intact and as sharing no layer.
-                prunedDataIds.add(Set.of());
+                prunedDirectories.add(Set.of());
             }
         }
-        if (prunedDataIds.isEmpty()) {
+        if (prunedDirectories.isEmpty()) {
             return;
         }
         Predicate<BlobReference> isUnshared =
-                layer -> !prunedDataIds.stream().allMatch(dataIds -> dataIds.contains(Catalog.getBackupId(layer)));
+                layer -> !prunedDirectories.stream().allMatch(directories -> directories.contains(FileCheck.getDirectory(layer)));
         if (hasVerifiedBackup(kept, isUnshared)) {
             return;
         }
@@ -254,7 +268,7 @@ public final class Pruner {
                     .toList();
             for (BlobReference layer : layers) {
                 if (!verifiedLayers.contains(layer) && Collections.disjoint(unverifiedLayers, layers)) {
-                    List<PartSummary> parts = FileCheck.listParts(repository, List.of(layer));
+                    List<PartSummary> parts = listExistingParts(layer);
                     (records.listUnverified(parts).isEmpty() ? verifiedLayers : unverifiedLayers).add(layer);
                 }
             }
@@ -265,12 +279,21 @@ public final class Pruner {
         return false;
     }
 
+    /** A verification record does not show that the part's files still exist. */
+    private List<PartSummary> listExistingParts(BlobReference layer) throws IOException, InterruptedException {
+        List<PartSummary> parts = FileCheck.listParts(repository, List.of(layer));
+        if (checksOnlySuccessors) {
+            FileCheck.checkParts(repository, parts);
+        }
+        return parts;
+    }
+
     private Optional<String> findDamage(BlobReference layer) throws IOException, InterruptedException {
         try {
             FileCheck.checkBlocks(
                     repository,
                     new VerificationRecords(repository)
-                            .listUnverified(FileCheck.listParts(repository, List.of(layer))));
+                            .listUnverified(listExistingParts(layer)));
             return Optional.empty();
         } catch (AdminException e) {
             return Optional.of(e.getOutcome().getReason());

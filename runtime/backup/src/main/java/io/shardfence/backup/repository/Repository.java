@@ -1,5 +1,10 @@
 package io.shardfence.backup.repository;
 
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.TimeUnit;
+import io.shardfence.protocol.env.TokenBucket;
+import java.io.InterruptedIOException;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
@@ -27,6 +32,7 @@ public final class Repository implements AutoCloseable {
     private final RepositoryAccess access;
     private final RepositoryHeader header;
     private final BlobCodec codec;
+private volatile @Nullable TokenBucket readLimit;
 
     private Repository(CheckedStore store, RepositoryAccess access, RepositoryHeader header) {
         this.store = store;
@@ -85,6 +91,11 @@ public final class Repository implements AutoCloseable {
         return access;
     }
 
+    /** Charges every later read of a blob to {@code limit}, and waits for its turn. */
+    public void limitReads(TokenBucket limit) {
+        readLimit = limit;
+    }
+
     public String getClusterId() {
         return header.getClusterId();
     }
@@ -124,7 +135,14 @@ public final class Repository implements AutoCloseable {
     }
 
     FileBuffer createFileBuffer(String file) {
-        return new FileBuffer(file, codec);
+return new FileBuffer(file, codec);
+}
+
+DataFile createDataFile(String directory, SlabPool slabs) {
+        return new DataFile(
+                createFileBuffer(FileBuffer.createUniqueName(directory + "/rows")),
+                DataFile.REPOSITORY_BLOCK_BYTES,
+                slabs::copyBlob);
     }
 
     void writeFile(FileBuffer buffer) throws IOException {
@@ -136,7 +154,21 @@ public final class Repository implements AutoCloseable {
     }
 
     BlobReader getBlobReader() {
-        return new BlobReader(store::readRange, codec);
+        return new BlobReader(this::readPacedRange, codec);
+    }
+
+    private byte @Nullable [] readPacedRange(String name, long offset, int maxBytes) throws IOException {
+        TokenBucket limit = readLimit;
+        if (limit != null) {
+            long ticket = limit.charge(maxBytes);
+            for (long delayUs = limit.getDelayUs(ticket); delayUs > 0; delayUs = limit.getDelayUs(ticket)) {
+                LockSupport.parkNanos(TimeUnit.MICROSECONDS.toNanos(delayUs));
+                if (Thread.currentThread().isInterrupted()) {
+                    throw new InterruptedIOException("the read of " + name + " was cancelled");
+                }
+            }
+        }
+        return store.readRange(name, offset, maxBytes);
     }
 
     private <T> Optional<T> decodeRecord(byte @Nullable [] blob, String file, Parser<T> parser) {

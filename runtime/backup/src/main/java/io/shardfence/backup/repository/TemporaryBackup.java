@@ -1,5 +1,7 @@
 package io.shardfence.backup.repository;
 
+import java.util.function.UnaryOperator;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.shardfence.protocol.wire.BackupLayer;
@@ -35,8 +37,7 @@ import org.jspecify.annotations.Nullable;
 public final class TemporaryBackup implements BlobReader.FileReader, Closeable {
     /** A table file takes only a small part of each run of an import, and reads the blocks at both ends in full. */
     private static final int BLOCK_BYTES = 64 << 10;
-    /** Bounds a block of tiny rows. */
-    private static final int ROW_OVERHEAD_BYTES = 16;
+    
 
     private static final int FILE_BYTES = 8 << 20;
     private static final BlobCodec CODEC = new BlobCodec(ByteString.EMPTY);
@@ -68,7 +69,7 @@ public final class TemporaryBackup implements BlobReader.FileReader, Closeable {
     }
 
     public RunWriter createRun() {
-        return new RunWriter();
+        return new RunWriter(() -> new DataFile(createFile(), BLOCK_BYTES, UnaryOperator.identity()), FILE_BYTES, this::writeFile);
     }
 
     /** Returns one run with the rows of {@code runs}, of which the first one with a key prevails. */
@@ -153,60 +154,4 @@ public final class TemporaryBackup implements BlobReader.FileReader, Closeable {
                 cause);
     }
 
-    /** Writes one run on one thread. */
-    public final class RunWriter {
-        private final BackupRun.Builder run = BackupRun.newBuilder();
-        private final BlockIndex.Builder index = BlockIndex.newBuilder();
-        private final RowList.Builder block = RowList.newBuilder();
-        private final BlobSpan.Builder blockSpan = BlobSpan.newBuilder();
-        private FileBuffer file = createFile();
-        private int blockBytes;
-
-        private RunWriter() {}
-
-        /** The rows must come in row order. {@code position} is that of the key. */
-        public void addRow(long position, Row row) throws IOException {
-            if (blockBytes == 0) {
-                blockSpan.setFirstPosition(position);
-            }
-            blockSpan.setLastPosition(position);
-            block.addRows(row);
-            blockBytes +=
-                    ROW_OVERHEAD_BYTES + row.getKey().size() + row.getValue().size();
-            if (blockBytes >= BLOCK_BYTES) {
-                finishBlock();
-            }
-            if (file.getContents().size() >= FILE_BYTES) {
-                finishFile();
-            }
-        }
-
-        public BackupRun finishRun() throws IOException {
-            finishBlock();
-            finishFile();
-            return run.build();
-        }
-
-        private void finishBlock() {
-            if (blockBytes > 0) {
-                index.addBlocks(blockSpan.setBlob(
-                        file.appendBlob(block.build()).toBuilder().clearFile()));
-                block.clear();
-                blockBytes = 0;
-            }
-        }
-
-        private void finishFile() throws IOException {
-            if (index.getBlocksCount() > 0) {
-                run.addFiles(BlobSpan.newBuilder()
-                        .setBlob(file.appendBlob(index.build()))
-                        .setFirstPosition(index.getBlocks(0).getFirstPosition())
-                        .setLastPosition(
-                                index.getBlocks(index.getBlocksCount() - 1).getLastPosition()));
-                writeFile(file);
-                index.clear();
-                file = createFile();
-            }
-        }
-    }
 }

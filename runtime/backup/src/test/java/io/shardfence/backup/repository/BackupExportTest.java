@@ -177,7 +177,7 @@ class BackupExportTest {
     }
 
     private BackupRun writeRun(Collection<String> keys, Map<String, String> values) throws IOException {
-        TemporaryBackup.RunWriter run = files.createRun();
+        RunWriter run = files.createRun();
         for (String key : keys.stream()
                 .sorted(Comparator.comparing(BackupExportTest::hashKey, Long::compareUnsigned)
                         .thenComparing(Comparator.naturalOrder()))

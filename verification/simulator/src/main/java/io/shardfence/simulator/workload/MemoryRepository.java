@@ -1,5 +1,11 @@
 package io.shardfence.simulator.workload;
 
+import io.shardfence.protocol.wire.MergeSummary;
+import io.shardfence.protocol.Protos;
+import io.shardfence.protocol.wire.PlanMerge;
+import java.util.NavigableSet;
+import io.shardfence.protocol.wire.MergePlan;
+
 import com.google.protobuf.ByteString;
 import io.shardfence.checker.BackupObservation;
 import io.shardfence.protocol.ChunkSpace;
@@ -48,7 +54,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
- * Stands in for the repository of backup, verify and prune jobs. A task takes effect after a random delay, also if it was cancelled or
+ * Stands in for the repository of backup, verify, merge and prune jobs. A task takes effect after a random delay, also if it was cancelled or
  * its server has crashed meanwhile, as a request to S3 can. The marker of a job that a command submits is its id.
  */
 public final class MemoryRepository extends MemoryUploads {
@@ -56,7 +62,9 @@ public final class MemoryRepository extends MemoryUploads {
             .setKey(ByteString.copyFromUtf8("the repository's secret key"))
             .build();
 
-    private static final RepositoryLocation LOCATION = RepositoryLocation.newBuilder()
+    private static final int MERGED_LAYER_COUNT = 4;
+
+private static final RepositoryLocation LOCATION = RepositoryLocation.newBuilder()
             .setLocation("/memory")
             .setRepositoryId("memory")
             .build();
@@ -76,7 +84,13 @@ public final class MemoryRepository extends MemoryUploads {
     private final Set<String> markers = new TreeSet<>();
 
     private final Map<Integer, BackupWorkers> copiesByServer = new TreeMap<>();
-    private int startedUploadCount;
+    private final Map<String, Set<Integer>> mergedItemsByDirectory = new TreeMap<>();
+
+    /** The backups whose layers a merge has combined with all older ones. */
+    private final NavigableSet<String> mergedIds = new TreeSet<>();
+
+    private final Map<String, Long> mergeDelaysMsByBackup = new TreeMap<>();
+private int startedUploadCount;
     private String expiredToken = "";
 
     private static final class Backup {
@@ -167,6 +181,15 @@ public final class MemoryRepository extends MemoryUploads {
         return listIds(backup -> backup.isPublished);
     }
 
+    /** Makes each item of a merge of {@code backupId} take {@code delayMs} longer. */
+    public void delayMerge(String backupId, long delayMs) {
+        mergeDelaysMsByBackup.put(backupId, delayMs);
+    }
+
+    public List<String> listMergedIds() {
+        return List.copyOf(mergedIds);
+    }
+
     public int getStartedUploadCount() {
         return startedUploadCount;
     }
@@ -193,8 +216,9 @@ public final class MemoryRepository extends MemoryUploads {
     public Scheduler.Cancellable startTask(RepositoryTask task, BiConsumer<WorkProgress, TaskResult> listener) {
         checkSecrets(task.getRepository());
         AtomicBoolean cancelled = new AtomicBoolean();
+long extraDelayMs = mergeDelaysMsByBackup.getOrDefault(task.getMergeItem().getPlan().getBackupId(), 0L);
         cluster.getScheduler()
-                .schedule(Draws.drawLogUniform(random, 1, Draws.drawChance(random, 0.05) ? 5_000 : 50), () -> {
+                .schedule(extraDelayMs + Draws.drawLogUniform(random, 1, Draws.drawChance(random, 0.05) ? 5_000 : 50), () -> {
                     TaskResult.Builder result = TaskResult.newBuilder().setOutcome(Outcomes.createOk());
                     runTask(task, task.getRepository().getMarker(), result);
                     if (!cancelled.get()) {
@@ -238,6 +262,13 @@ public final class MemoryRepository extends MemoryUploads {
                 }
                 result.getResultBuilder().setRowCount(1);
             }
+            case CHECK_BASE -> {}
+            case PLAN_MERGE -> planMerge(task.getPlanMerge()).ifPresent(result::setMergePlan);
+            case MERGE_ITEM ->
+                mergedItemsByDirectory
+                        .computeIfAbsent(task.getMergeItem().getPlan().getDirectory(), directory -> new TreeSet<>())
+                        .add(task.getMergeItem().getIndex());
+            case PUBLISH_MERGE -> result.getResultBuilder().setMerge(publishMerge(job, task.getPublishMerge()));
             case PLAN_PRUNE -> {
                 List<String> ids = listPublishedIds();
                 result.getPrunePlanBuilder()
@@ -334,9 +365,39 @@ public final class MemoryRepository extends MemoryUploads {
         recordEffect(backup.job);
         return BackupSummary.newBuilder()
                 .setBackup(id)
-                .setTimeUs(backup.timeUs)
+                .setTimeUs(backup.timeUs).setNeedsMerge(needsMerge(id, ""))
                 .setIncremental(!backup.fullBackupId.equals(id))
                 .addAllUnconfirmedShards(backup.unconfirmedShards);
+    }
+
+    /** Returns whether enough backups up to {@code id} are neither merged nor being merged. */
+    private boolean needsMerge(String id, String busyId) {
+        String mergedId = Objects.requireNonNullElse(mergedIds.floor(id), "");
+        return backupsById.subMap(mergedId, false, id, true).keySet().stream()
+                        .filter(other -> other.compareTo(busyId) > 0)
+                        .count()
+                >= MERGED_LAYER_COUNT;
+    }
+
+    private Optional<MergePlan> planMerge(PlanMerge request) {
+        return listPublishedIds().stream()
+                .max(String::compareTo)
+                .filter(id -> request.getSpec().getAll() || needsMerge(id, request.getBusyBackupId()))
+                .map(id -> MergePlan.newBuilder()
+                        .setBackupId(id)
+                        .setDirectory(id + "/" + random.nextLong())
+                        .setPartCount(getBackup(id).cuts.size())
+                        .build());
+    }
+
+    private MergeSummary.Builder publishMerge(String job, MergePlan plan) {
+        Set<Integer> items = mergedItemsByDirectory.getOrDefault(plan.getDirectory(), Set.of());
+        if (items.size() != plan.getItemCount()) {
+            throw new Violation("MergedLayerIsWhole", "only items " + items + " are merged of " + Protos.formatMessage(plan));
+        }
+        mergedIds.add(plan.getBackupId());
+        recordEffect(job);
+        return MergeSummary.newBuilder().setMergedLayerCount(MERGED_LAYER_COUNT);
     }
 
     private void discardBackup(String id) {

@@ -16,7 +16,7 @@ import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
-/** Submits backup, verify and prune jobs beside the other workloads, several at a time, and aborts or pauses some. */
+/** Submits backup, verify, merge and prune jobs beside the other workloads, several at a time, and aborts or pauses some. */
 public final class RepositoryJobWorkload {
     private static final long REQUEST_TIMEOUT_MS = 5_000;
     private static final long POLL_INTERVAL_MS = 200;
@@ -26,7 +26,8 @@ public final class RepositoryJobWorkload {
     public enum Probe {
         BACKUP_JOB_COMMITTED,
         VERIFY_JOB_COMMITTED,
-        PRUNE_JOB_COMMITTED,
+        MERGE_JOB_COMMITTED,
+PRUNE_JOB_COMMITTED,
         REPOSITORY_JOB_ABORTED,
         REPOSITORY_JOB_ABORT_TOO_LATE
     }
@@ -60,9 +61,10 @@ public final class RepositoryJobWorkload {
         }
         activeCount++;
         BeginRepositoryJobCommand.Builder spec = BeginRepositoryJobCommand.newBuilder();
-        switch (random.nextInt(6)) {
+        switch (random.nextInt(7)) {
             case 0 -> spec.getVerifyBuilder().setOnlyNew(random.nextBoolean());
             case 1 -> spec.getPruneBuilder().setKeep(1);
+case 2 -> spec.getMergeBuilder().setAll(true);
             default ->
                 spec.getBackupBuilder()
                         .setHold("backup")

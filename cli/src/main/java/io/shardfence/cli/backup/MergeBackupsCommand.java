@@ -1,0 +1,39 @@
+package io.shardfence.cli.backup;
+
+import picocli.CommandLine.Mixin;
+import io.shardfence.protocol.wire.MergeSpec;
+import io.shardfence.backup.repository.Repository;
+import io.shardfence.cli.support.ExitCodes;
+import io.shardfence.protocol.wire.MergeSummary;
+import io.shardfence.cli.support.Sizes;
+import io.shardfence.protocol.wire.BeginRepositoryJobCommand;
+import java.io.IOException;
+import picocli.CommandLine.Option;
+
+import picocli.CommandLine.Command;
+@Command(name = "merge", description = "Combine the newest backup's layers, so that later backups need fewer files and no full upload.")
+final class MergeBackupsCommand extends RepositoryJobCommand {
+    @Mixin
+    private RepositoryOptions repositoryOptions;
+
+    @Option(names = "--all", description = "Merge all layers into one, even if that is not due.")
+    private boolean all;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        try (Repository repository = repositoryOptions.openRepository()) {
+            runJob(
+                    repository,
+                    BeginRepositoryJobCommand.newBuilder().setMerge(MergeSpec.newBuilder().setAll(all)),
+                    result -> formatSummary(result.getMerge()));
+        }
+        return ExitCodes.OK;
+    }
+
+    private static String formatSummary(MergeSummary merge) {
+        return merge.getMergedLayerCount() == 0
+                ? "no merge is due"
+                : "merged " + merge.getMergedLayerCount() + " layers into one of " + Sizes.formatBytes(merge.getAddedByteCount())
+                        + ", which the next backup uses";
+    }
+}

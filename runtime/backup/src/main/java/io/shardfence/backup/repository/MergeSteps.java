@@ -1,0 +1,126 @@
+package io.shardfence.backup.repository;
+
+import io.shardfence.api.backup.ParallelTasks;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import io.shardfence.protocol.wire.BlobReference;
+import io.shardfence.protocol.wire.PlanMerge;
+import io.shardfence.api.backup.RowCounter;
+import io.shardfence.api.admin.AdminException;
+import io.shardfence.protocol.wire.PartSummary;
+import io.shardfence.protocol.wire.MergeItem;
+import java.util.List;
+import io.shardfence.protocol.wire.MergeSummary;
+import java.util.Optional;
+import io.shardfence.protocol.wire.MergePlan;
+import io.shardfence.protocol.ChunkSpace;
+import io.shardfence.protocol.wire.BackupManifest;
+import io.shardfence.protocol.wire.MergedLayer;
+import io.shardfence.api.backup.Failures;
+import io.shardfence.protocol.wire.BackupLayer;
+
+/**
+ * The steps of a merge job, which writes one layer with the effect of a backup's newest ones. Any server may repeat each step.
+ *
+ * <p>A merge changes no backup and pins none. A later backup uses its result only if that backup's base has the newest input layer, and
+ * so no prune has deleted that layer's directory, in which the result lies. See layers.pml.
+ */
+public final class MergeSteps {
+    private final Repository repository;
+    private final Catalog catalog;
+
+    public MergeSteps(Repository repository) {
+        this.repository = repository;
+        catalog = new Catalog(repository);
+    }
+
+    /** Returns a plan without its item count, or empty if no merge is due. */
+    public Optional<MergePlan> planMerge(PlanMerge request) throws IOException {
+        BackupManifest manifest = Layers.applyMerges(repository, catalog.readManifest(null));
+        int idleCount = (int) manifest.getLayersList().stream()
+                .takeWhile(layer -> Catalog.getBackupId(layer).compareTo(request.getBusyBackupId()) > 0)
+                .count();
+        int layerCount = request.getSpec().getAll() ? manifest.getLayersCount() : MergePolicy.selectLayerCount(manifest, idleCount);
+        if (layerCount < 2) {
+            return Optional.empty();
+        }
+        return Optional.of(MergePlan.newBuilder()
+                .addAllLayers(manifest.getLayersList().subList(0, layerCount))
+                .setChunkCount(manifest.getChunkCount())
+                .setBackupId(manifest.getBackupId())
+                .setBaseId(layerCount == manifest.getLayersCount() ? "" : Catalog.getBackupId(manifest.getLayers(layerCount)))
+                .setDirectory(Layers.createMergeDirectory(manifest.getBackupId()))
+                .setPartCount(repository.readBlob(manifest.getLayers(0), BackupLayer.parser()).getPartsCount())
+                .build());
+    }
+
+    /** Merges the chunks of a share of the newest layer's parts, except those that an earlier attempt has finished. */
+    public RowCounter mergeItem(MergeItem item) throws IOException, InterruptedException {
+        MergePlan plan = item.getPlan();
+        RowCounter counter = new RowCounter();
+        try {
+            BackupReader reader = new BackupReader(
+                    repository,
+                    BackupManifest.newBuilder().setChunkCount(plan.getChunkCount()).addAllLayers(plan.getLayersList()).build());
+            for (int index = item.getIndex(); index < plan.getPartCount(); index += plan.getItemCount()) {
+                if (repository.findAvailableRecord(getSummaryFile(plan, index), BackupLayer.parser()).isEmpty()) {
+                    PartMerger merger = new PartMerger(repository, getPartDirectory(plan, index), counter);
+                    repository.writeRecord(
+                            getSummaryFile(plan, index),
+                            merger.mergeChunks(reader, new ChunkSpace(plan.getChunkCount()), reader.listChunks(index)));
+                }
+            }
+        } catch (AdminException e) {
+            throw explainDamage(plan, e);
+        }
+        return counter;
+    }
+
+    /** Checks the files that the items have written, and offers their layer to later backups. */
+    public MergeSummary publishMerge(MergePlan plan) throws IOException, InterruptedException {
+        List<PartSummary> parts;
+        try {
+            parts = readParts(plan);
+            FileCheck.checkParts(repository, parts);
+        } catch (AdminException e) {
+            // No backup has these files yet, so this must not count as damage that needs a full backup.
+            throw Failures.createRetryable("the merged layer is incomplete: " + e.getOutcome().getReason());
+        }
+        BlobReference layer = repository.writeRecord(
+                FileBuffer.createUniqueName(plan.getDirectory() + "/layer"),
+                BackupLayer.newBuilder().addAllParts(parts).build());
+        long byteCount = Layers.sumBytes(layer, parts);
+        repository.writeAndReadBackRecord(
+                Layers.getMergedLayerFile(plan.getBackupId()),
+                MergedLayer.newBuilder().setLayer(layer).setBaseId(plan.getBaseId()).setByteCount(byteCount).build());
+        return MergeSummary.newBuilder().setMergedLayerCount(plan.getLayersCount()).setAddedByteCount(byteCount).build();
+    }
+
+    private List<PartSummary> readParts(MergePlan plan) throws IOException, InterruptedException {
+        BackupLayer[] summaries = new BackupLayer[plan.getPartCount()];
+        ParallelTasks.runTasks(
+                IntStream.range(0, summaries.length).boxed().toList(),
+                index -> summaries[index] = repository
+                        .findRecord(getSummaryFile(plan, index), BackupLayer.parser())
+                        .orElseThrow(() -> Repository.createDamage(getSummaryFile(plan, index), "is missing")));
+        return Stream.of(summaries).flatMap(summary -> summary.getPartsList().stream()).toList();
+    }
+
+    /** A prune may delete the input layers once a later backup has replaced them. */
+    private AdminException explainDamage(MergePlan plan, AdminException damage) throws IOException {
+        BackupManifest newest = Layers.applyMerges(repository, catalog.readManifest(null));
+        return FileCheck.listDirectories(newest.getLayersList()).containsAll(FileCheck.listDirectories(plan.getLayersList()))
+                ? damage
+                : Failures.createRetryable("backup " + newest.getBackupId() + " no longer has the layers to merge, and "
+                        + damage.getOutcome().getReason());
+    }
+
+    private static String getPartDirectory(MergePlan plan, int partIndex) {
+        return plan.getDirectory() + "/part-" + partIndex;
+    }
+
+    private static String getSummaryFile(MergePlan plan, int partIndex) {
+        return getPartDirectory(plan, partIndex) + "/summary";
+    }
+}
