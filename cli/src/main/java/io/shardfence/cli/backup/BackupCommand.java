@@ -41,7 +41,12 @@ import picocli.CommandLine.Option;
 @Command(
         name = "backup",
         description = "Cut every shard at one instant under a short hold, and save the cut.",
-        subcommands = {ListBackupsCommand.class, MergeBackupsCommand.class, PruneBackupsCommand.class, ScheduleBackupsCommand.class})
+        subcommands = {
+            ListBackupsCommand.class,
+            MergeBackupsCommand.class,
+            PruneBackupsCommand.class,
+            ScheduleBackupsCommand.class
+        })
 public final class BackupCommand extends ChangeCommand {
     private static final int MAX_CLIENT_COUNT = 4;
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);

@@ -1,17 +1,19 @@
 package io.shardfence.cli.backup;
 
-import picocli.CommandLine.Mixin;
-import io.shardfence.protocol.wire.MergeSpec;
 import io.shardfence.backup.repository.Repository;
 import io.shardfence.cli.support.ExitCodes;
-import io.shardfence.protocol.wire.MergeSummary;
 import io.shardfence.cli.support.Sizes;
 import io.shardfence.protocol.wire.BeginRepositoryJobCommand;
+import io.shardfence.protocol.wire.MergeSpec;
+import io.shardfence.protocol.wire.MergeSummary;
 import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-import picocli.CommandLine.Command;
-@Command(name = "merge", description = "Combine the newest backup's layers, so that later backups need fewer files and no full upload.")
+@Command(
+        name = "merge",
+        description = "Combine the newest backup's layers, so that later backups need fewer files and no full upload.")
 final class MergeBackupsCommand extends RepositoryJobCommand {
     @Mixin
     private RepositoryOptions repositoryOptions;
@@ -24,7 +26,8 @@ final class MergeBackupsCommand extends RepositoryJobCommand {
         try (Repository repository = repositoryOptions.openRepository()) {
             runJob(
                     repository,
-                    BeginRepositoryJobCommand.newBuilder().setMerge(MergeSpec.newBuilder().setAll(all)),
+                    BeginRepositoryJobCommand.newBuilder()
+                            .setMerge(MergeSpec.newBuilder().setAll(all)),
                     result -> formatSummary(result.getMerge()));
         }
         return ExitCodes.OK;
@@ -33,7 +36,7 @@ final class MergeBackupsCommand extends RepositoryJobCommand {
     private static String formatSummary(MergeSummary merge) {
         return merge.getMergedLayerCount() == 0
                 ? "no merge is due"
-                : "merged " + merge.getMergedLayerCount() + " layers into one of " + Sizes.formatBytes(merge.getAddedByteCount())
-                        + ", which the next backup uses";
+                : "merged " + merge.getMergedLayerCount() + " layers into one of "
+                        + Sizes.formatBytes(merge.getAddedByteCount()) + ", which the next backup uses";
     }
 }

@@ -54,7 +54,8 @@ class OpenApiTest {
         sendPost(409, "/v1/repair/approve", "{'id':'approve'}");
         sendPost(200, "/v1/upgrade/finalize", "{'id':'finalize'}");
         sendPost(200, "/v1/backups/{backup}/record", "{'id':'backup','event':'finish'}");
-        for (String path : List.of("/v1/backups", "/v1/backups/list", "/v1/backups/verify", "/v1/restore")) {
+        for (String path :
+                List.of("/v1/backups", "/v1/backups/list", "/v1/backups/merge", "/v1/backups/verify", "/v1/restore")) {
             sendPost(400, path, "{'id':'i','repository':'relative'}");
         }
         sendPost(400, "/v1/backups/prune", "{'id':'i','repository':'relative','keep':1}");

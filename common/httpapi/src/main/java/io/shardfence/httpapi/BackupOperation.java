@@ -8,7 +8,7 @@ public enum BackupOperation {
     BACKUP("/v1/backups", "repository", "full hold max_pause_ms new_repository unencrypted"),
     BACKUP_LIST("/v1/backups/list", "repository", ""),
     BACKUP_MERGE("/v1/backups/merge", "repository", "all"),
-BACKUP_PRUNE("/v1/backups/prune", "repository", "keep keep_within_ms keep_daily keep_monthly keep_yearly"),
+    BACKUP_PRUNE("/v1/backups/prune", "repository", "keep keep_within_ms keep_daily keep_monthly keep_yearly"),
     BACKUP_SCHEDULE(
             "/v1/backups/schedule",
             "",
@@ -32,7 +32,11 @@ BACKUP_PRUNE("/v1/backups/prune", "repository", "keep keep_within_ms keep_daily 
 
     /** Returns whether the command takes an id, under which any node can repeat it without a second effect. */
     public boolean isJob() {
-        return this == BACKUP || this == BACKUP_MERGE || this == BACKUP_PRUNE || this == BACKUP_SCHEDULE || this == VERIFY;
+        return this == BACKUP
+                || this == BACKUP_MERGE
+                || this == BACKUP_PRUNE
+                || this == BACKUP_SCHEDULE
+                || this == VERIFY;
     }
 
     /** Returns whether the command itself moves rows, so that it needs a heap of its own. */

@@ -421,13 +421,15 @@ class RepositoryJobTest {
 
         simulation.getScheduler().runFor(100_000);
         StatusReply status = simulation.readStatus();
-        assertThat(status.getTimeUs() - status.getBackupSchedule().getCutTimeUs()).isLessThan(10_000_000);
+        assertThat(status.getTimeUs() - status.getBackupSchedule().getCutTimeUs())
+                .isLessThan(10_000_000);
         assertThat(repository.listMergedIds()).hasSizeGreaterThan(1).doesNotContain("backup-00003");
 
         simulation.getScheduler().runFor(40_000);
         assertThat(repository.listMergedIds()).startsWith("backup-00003");
         assertThat(repository.listFullBackupIds()).containsExactly("backup-00000");
-        assertThat(simulation.readStatus().getBackupSchedule().getProblemsList()).isEmpty();
+        assertThat(simulation.readStatus().getBackupSchedule().getProblemsList())
+                .isEmpty();
     }
 
     private List<Integer> listServers() {

@@ -58,8 +58,9 @@ final class BackupCutter {
 
     /** No other job uses the repository, but a task of an earlier one may still be publishing. So only the log may decide to discard. */
     private void decidePendingBackups(List<String> pendingIds) {
-        PrepareBackup.Builder prepare = PrepareBackup.newBuilder().setFull(spec.getFull()).setScheduled(job.isScheduled());
-for (String id : pendingIds) {
+        PrepareBackup.Builder prepare =
+                PrepareBackup.newBuilder().setFull(spec.getFull()).setScheduled(job.isScheduled());
+        for (String id : pendingIds) {
             // A backup of a lost history may have been committed there, and may be all that is left of its rows.
             boolean abandons = hasBegun(id);
             driver.logEvent(
@@ -73,8 +74,7 @@ for (String id : pendingIds) {
                     });
         }
         driver.continueWith(() -> driver.runTask(
-                RepositoryTask.newBuilder().setPrepareBackup(prepare.setTimeUs(context.getNowUs())),
-                this::checkBase));
+                RepositoryTask.newBuilder().setPrepareBackup(prepare.setTimeUs(context.getNowUs())), this::checkBase));
         job.requestAdvance();
     }
 

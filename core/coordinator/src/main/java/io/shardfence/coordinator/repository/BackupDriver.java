@@ -1,9 +1,5 @@
 package io.shardfence.coordinator.repository;
 
-import io.shardfence.protocol.wire.Outcome;
-import io.shardfence.protocol.wire.CheckBase;
-import java.util.ArrayList;
-
 import com.google.protobuf.ByteString;
 import io.shardfence.coordinator.state.ActiveJob;
 import io.shardfence.coordinator.state.CommandActions;
@@ -13,15 +9,18 @@ import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.Repositories;
 import io.shardfence.protocol.wire.BackupEvent;
 import io.shardfence.protocol.wire.BackupState;
+import io.shardfence.protocol.wire.CheckBase;
 import io.shardfence.protocol.wire.CoordinatorAction;
 import io.shardfence.protocol.wire.CutAction;
 import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.JobStep;
+import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.RecordBackupCommand;
 import io.shardfence.protocol.wire.RepositoryJobRecord;
 import io.shardfence.protocol.wire.RepositoryJobState;
 import io.shardfence.protocol.wire.RepositoryTask;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -51,7 +50,15 @@ final class BackupDriver extends StagedDriver {
         switch (state.getStage()) {
             case UPLOADING -> {
                 context.hitProbe(CoordinatorProbe.BACKUP_UPLOADING);
-                new BackupUploads(this, backup, () -> checkBase(backup.getBackupId(), backup.getBaseRowVersion(), () -> assembleBackup(backup), this::failJob)).start();
+                new BackupUploads(
+                                this,
+                                backup,
+                                () -> checkBase(
+                                        backup.getBackupId(),
+                                        backup.getBaseRowVersion(),
+                                        () -> assembleBackup(backup),
+                                        this::failJob))
+                        .start();
             }
             case PUBLISHING -> publishBackup(backup);
             default -> releaseCuts(backup.getBackupId(), () -> cutWhenFirst(backup.getLostCutCount()));
@@ -107,7 +114,8 @@ final class BackupDriver extends StagedDriver {
         }
         waitUntil("a live server", () -> !listUsableServers().isEmpty(), () -> {
             List<Integer> servers = listUsableServers();
-            CheckBase.Builder item = CheckBase.newBuilder().setBackupId(backupId).setItemCount(servers.size());
+            CheckBase.Builder item =
+                    CheckBase.newBuilder().setBackupId(backupId).setItemCount(servers.size());
             List<Outcome> outcomes = new ArrayList<>();
             Consumer<Outcome> onItemEnd = outcome -> {
                 outcomes.add(outcome);
@@ -118,15 +126,16 @@ final class BackupDriver extends StagedDriver {
                             .ifPresentOrElse(onFailure, onSuccess);
                 }
             };
-            getScope().forEachIndex(
-                    servers.size(),
-                    index -> runTask(
-                            RepositoryTask.newBuilder().setCheckBase(item.setIndex(index)),
-                            servers,
-                            index,
-                            result -> onItemEnd.accept(result.getOutcome()),
-                            onItemEnd),
-                    () -> {});
+            getScope()
+                    .forEachIndex(
+                            servers.size(),
+                            index -> runTask(
+                                    RepositoryTask.newBuilder().setCheckBase(item.setIndex(index)),
+                                    servers,
+                                    index,
+                                    result -> onItemEnd.accept(result.getOutcome()),
+                                    onItemEnd),
+                            () -> {});
         });
     }
 

@@ -1,7 +1,5 @@
 package io.shardfence.coordinator.repository;
 
-import io.shardfence.protocol.wire.MergeSpec;
-
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.context.Proposer;
 import io.shardfence.coordinator.state.ClusterState;
@@ -12,6 +10,7 @@ import io.shardfence.protocol.wire.BackupSpec;
 import io.shardfence.protocol.wire.BeginRepositoryJobCommand;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.Job;
+import io.shardfence.protocol.wire.MergeSpec;
 import io.shardfence.protocol.wire.VerifySpec;
 import java.util.Locale;
 import java.util.Objects;
@@ -71,7 +70,7 @@ public final class BackupScheduler {
         nextCheckMs = context.getNowMs() + CHECK_INTERVAL_MS;
         beginBackupIfDue(record.get());
         beginMergeIfDue(record.get());
-beginCheckIfDue(record.get());
+        beginCheckIfDue(record.get());
     }
 
     /** The next backup must be published before the last cut is too old, even if it takes twice as long, and meets a failover. */
@@ -93,7 +92,8 @@ beginCheckIfDue(record.get());
     private void beginMergeIfDue(BackupScheduleState record) {
         Job last = getJob(context.state(), record.getMergeJob());
         Job earlier = getJob(context.state(), record.getEarlierMergeJob());
-        boolean mayBegin = !isActive(last) || (!isActive(earlier) && last.getStage().equals(MergeDriver.MERGING));
+        boolean mayBegin =
+                !isActive(last) || (!isActive(earlier) && last.getStage().equals(MergeDriver.MERGING));
         if (record.getNeedsMerge() && !record.getNeedsFullBackup() && mayBegin) {
             beginJob(record, BeginRepositoryJobCommand.newBuilder().setMerge(MergeSpec.getDefaultInstance()));
         }
@@ -106,7 +106,7 @@ beginCheckIfDue(record.get());
         if (isActive(verify) || isActive(prune)) {
             return;
         }
-if (record.getSchedule().hasRetention()
+        if (record.getSchedule().hasRetention()
                 && verify.hasResult()
                 && prune.getBeginTimeUs() < verify.getEndTimeUs()
                 && mayRepeat(prune)) {
@@ -114,8 +114,7 @@ if (record.getSchedule().hasRetention()
                     record,
                     BeginRepositoryJobCommand.newBuilder()
                             .setPrune(record.getSchedule().getRetention()));
-        } else if (record.getPublishTimeUs() > verify.getBeginTimeUs()
-                && mayRepeat(verify)) {
+        } else if (record.getPublishTimeUs() > verify.getBeginTimeUs() && mayRepeat(verify)) {
             beginJob(
                     record,
                     BeginRepositoryJobCommand.newBuilder()
@@ -124,7 +123,8 @@ if (record.getSchedule().hasRetention()
     }
 
     private boolean mayRepeat(Job ended) {
-        return context.getNowUs() >= ended.getBeginTimeUs() + CHECK_DUTY_DIVISOR * (ended.getEndTimeUs() - ended.getBeginTimeUs());
+        return context.getNowUs()
+                >= ended.getBeginTimeUs() + CHECK_DUTY_DIVISOR * (ended.getEndTimeUs() - ended.getBeginTimeUs());
     }
 
     private void beginJob(BackupScheduleState record, BeginRepositoryJobCommand.Builder job) {

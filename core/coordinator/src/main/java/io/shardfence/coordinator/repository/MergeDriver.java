@@ -1,15 +1,15 @@
 package io.shardfence.coordinator.repository;
 
-import java.util.List;
-import io.shardfence.protocol.wire.MergeItem;
-import io.shardfence.protocol.wire.JobStep;
-import io.shardfence.protocol.wire.RepositoryTask;
 import io.shardfence.coordinator.state.ActiveJob;
+import io.shardfence.protocol.wire.JobResult;
+import io.shardfence.protocol.wire.JobStep;
+import io.shardfence.protocol.wire.MergeItem;
+import io.shardfence.protocol.wire.MergePlan;
 import io.shardfence.protocol.wire.MergeSummary;
 import io.shardfence.protocol.wire.PlanMerge;
 import io.shardfence.protocol.wire.RepositoryJobState;
-import io.shardfence.protocol.wire.MergePlan;
-import io.shardfence.protocol.wire.JobResult;
+import io.shardfence.protocol.wire.RepositoryTask;
+import java.util.List;
 
 /** Has the servers merge the newest layers of the newest backup. Backups go on meanwhile, and the first one afterwards uses the result. */
 final class MergeDriver extends StagedDriver {
@@ -23,7 +23,8 @@ final class MergeDriver extends StagedDriver {
     @Override
     void startStage(RepositoryJobState state) {
         switch (state.getStage()) {
-            case MERGING -> waitUntil("a live server", () -> !listUsableServers().isEmpty(), () -> runItems(state.getMerge()));
+            case MERGING ->
+                waitUntil("a live server", () -> !listUsableServers().isEmpty(), () -> runItems(state.getMerge()));
             case PUBLISHING ->
                 runTask(
                         RepositoryTask.newBuilder().setPublishMerge(state.getMerge()),
@@ -39,10 +40,13 @@ final class MergeDriver extends StagedDriver {
         runTask(RepositoryTask.newBuilder().setPlanMerge(request), planned -> {
             if (planned.hasMergePlan()) {
                 MergePlan.Builder plan = planned.getMergePlan().toBuilder();
-                plan.setItemCount(Math.max(1, Math.min(plan.getPartCount(), listUsableServers().size())));
-                endStage(createStep(RepositoryJobState.newBuilder().setStage(MERGING).setMerge(plan)));
+                plan.setItemCount(Math.max(
+                        1, Math.min(plan.getPartCount(), listUsableServers().size())));
+                endStage(createStep(
+                        RepositoryJobState.newBuilder().setStage(MERGING).setMerge(plan)));
             } else {
-                endStage(JobStep.newBuilder().setResult(JobResult.newBuilder().setMerge(MergeSummary.getDefaultInstance())));
+                endStage(JobStep.newBuilder()
+                        .setResult(JobResult.newBuilder().setMerge(MergeSummary.getDefaultInstance())));
             }
         });
     }
@@ -52,7 +56,8 @@ final class MergeDriver extends StagedDriver {
         String repositoryId = job.getAccess().getRepositoryId();
         return context.state().jobs.listRepositoryJobs().stream()
                 .map(ActiveJob::getRepositoryJob)
-                .filter(other -> other.getCommand().getRepository().getRepositoryId().equals(repositoryId))
+                .filter(other ->
+                        other.getCommand().getRepository().getRepositoryId().equals(repositoryId))
                 .map(other -> other.getState().getMerge().getBackupId())
                 .max(String::compareTo)
                 .orElse("");
@@ -60,14 +65,22 @@ final class MergeDriver extends StagedDriver {
 
     private void runItems(MergePlan plan) {
         List<Integer> servers = listUsableServers();
-        WorkItems items = new WorkItems(this, plan.getItemCount(), index -> {}, () -> endStage(JobStep.newBuilder()
-                .setState(RepositoryJobState.newBuilder().setStage(PUBLISHING).setMerge(plan))
-                .setCommits(true)));
+        WorkItems items = new WorkItems(
+                this,
+                plan.getItemCount(),
+                index -> {},
+                () -> endStage(JobStep.newBuilder()
+                        .setState(RepositoryJobState.newBuilder()
+                                .setStage(PUBLISHING)
+                                .setMerge(plan))
+                        .setCommits(true)));
         items.startItems(index -> runTask(
-                RepositoryTask.newBuilder().setMergeItem(MergeItem.newBuilder().setPlan(plan).setIndex(index)),
+                RepositoryTask.newBuilder()
+                        .setMergeItem(MergeItem.newBuilder().setPlan(plan).setIndex(index)),
                 servers,
                 index,
-                done -> items.finishItem(index, done.getResult().getRowCount(), done.getResult().getByteCount()),
+                done -> items.finishItem(
+                        index, done.getResult().getRowCount(), done.getResult().getByteCount()),
                 this::failJob));
     }
 }

@@ -21,7 +21,8 @@ final class PruneDriver extends StagedDriver {
         } else {
             runTask(
                     RepositoryTask.newBuilder()
-                            .setChecksOnlySuccessors(job.isScheduled()).setPlanPrune(job.getRecord().getCommand().getPrune()),
+                            .setChecksOnlySuccessors(job.isScheduled())
+                            .setPlanPrune(job.getRecord().getCommand().getPrune()),
                     planned -> endStage(createStep(RepositoryJobState.newBuilder()
                                     .setStage(DELETING)
                                     .setPrune(planned.getPrunePlan()))

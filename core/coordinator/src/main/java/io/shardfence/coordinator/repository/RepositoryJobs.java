@@ -91,7 +91,7 @@ public final class RepositoryJobs {
             case BACKUP -> new BackupDriver(job, calls);
             case VERIFY -> new VerifyDriver(job, calls);
             case MERGE -> new MergeDriver(job, calls);
-case PRUNE -> new PruneDriver(job, calls);
+            case PRUNE -> new PruneDriver(job, calls);
             case SPEC_NOT_SET -> () -> job.failJob(Outcomes.createRejected("this version has no driver for the job"));
         };
     }

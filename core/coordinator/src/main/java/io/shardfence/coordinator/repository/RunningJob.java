@@ -179,22 +179,19 @@ public final class RunningJob {
 
     /** Lets the record of the command in {@code action} expire, if the schedule began this job. */
     CoordinatorAction.Builder markIfScheduled(CoordinatorAction action) {
-        return isScheduled()
-                ? action.toBuilder().setScheduledJob(getId())
-                : action.toBuilder();
+        return isScheduled() ? action.toBuilder().setScheduledJob(getId()) : action.toBuilder();
     }
 
     /** Returns whether the job still uses the marker of its schedule. */
     boolean lacksOwnMarker() {
-        return isScheduled()
-                && getRecord().getMarker().isEmpty();
+        return isScheduled() && getRecord().getMarker().isEmpty();
     }
 
     boolean isScheduled() {
-return getRecord().getCommand().getSubmission().getScheduled();
-}
+        return getRecord().getCommand().getSubmission().getScheduled();
+    }
 
-boolean hasUnappliedStep() {
+    boolean hasUnappliedStep() {
         return unappliedCount > 0;
     }
 

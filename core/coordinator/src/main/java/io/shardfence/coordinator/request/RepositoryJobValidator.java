@@ -31,7 +31,7 @@ record RepositoryJobValidator(CommandValidator validator, Problems problems) {
             }
             case VERIFY -> validator.checkOptionalName("backup", job.getVerify().getBackup());
             case MERGE -> {}
-case PRUNE -> checkRetention(job.getPrune());
+            case PRUNE -> checkRetention(job.getPrune());
             case RESTORE -> {
                 checkLoad(job.getRestore());
                 problems.checkRange("restore_version", job.getRestore().getRestoreVersion(), 1, Long.MAX_VALUE);

@@ -81,7 +81,8 @@ public final class ScheduleActions {
             case VERIFY -> updated.setVerifyJob(id);
             case MERGE -> {
                 if (state.jobs.findActive(record.getEarlierMergeJob()) == null) {
-                    updated.setEarlierMergeJob(state.jobs.findActive(record.getMergeJob()) == null ? "" : record.getMergeJob());
+                    updated.setEarlierMergeJob(
+                            state.jobs.findActive(record.getMergeJob()) == null ? "" : record.getMergeJob());
                 }
                 updated.setMergeJob(id).setNeedsMerge(false);
             }
@@ -92,7 +93,8 @@ public final class ScheduleActions {
     }
 
     void onJobEnded(Job job) {
-        if (List.of(record.getVerifyJob(), record.getMergeJob(), record.getEarlierMergeJob()).contains(job.getId())
+        if (List.of(record.getVerifyJob(), record.getMergeJob(), record.getEarlierMergeJob())
+                        .contains(job.getId())
                 && job.getFailure().getStatus() == OutcomeStatus.OUTCOME_STATUS_REJECTED) {
             // An increment on a damaged layer cannot be restored either.
             record = record.toBuilder().setNeedsFullBackup(true).build();
@@ -107,9 +109,15 @@ public final class ScheduleActions {
                     .setCutTimeUs(job.getResult().getBackup().getTimeUs())
                     .setNeedsFullBackup(record.getNeedsFullBackup()
                             && job.getResult().getBackup().getIncremental())
-                    .setNeedsMerge(job.getResult().getBackup().getNeedsMerge()).setPublishTimeUs(job.getEndTimeUs())
+                    .setNeedsMerge(job.getResult().getBackup().getNeedsMerge())
+                    .setPublishTimeUs(job.getEndTimeUs())
                     .setDurationUs(job.getEndTimeUs() - job.getBeginTimeUs());
-            records.deleteOldRecords(List.of(record.getBackupJob(), record.getVerifyJob(), record.getPruneJob(), record.getMergeJob(), record.getEarlierMergeJob()));
+            records.deleteOldRecords(List.of(
+                    record.getBackupJob(),
+                    record.getVerifyJob(),
+                    record.getPruneJob(),
+                    record.getMergeJob(),
+                    record.getEarlierMergeJob()));
         }
         record = updated.build();
     }

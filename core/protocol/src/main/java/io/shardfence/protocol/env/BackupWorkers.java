@@ -26,9 +26,9 @@ public interface BackupWorkers {
     Scheduler.Cancellable startTask(RepositoryTask task, BiConsumer<WorkProgress, TaskResult> listener);
 
     /** Verifications and merges charge {@code limit} for the bytes that they read. */
-default void limitReads(TokenBucket limit) {}
+    default void limitReads(TokenBucket limit) {}
 
-/** {@code deleteVersions} are those that {@code reader} can read besides the rows. */
+    /** {@code deleteVersions} are those that {@code reader} can read besides the rows. */
     record CutSource(ShardCut cut, boolean incremental, List<Integer> deleteVersions, CutReader reader) {}
 
     interface CutReader {

@@ -1,7 +1,5 @@
 package io.shardfence.shard.node;
 
-import io.shardfence.transfer.Direction;
-
 import io.shardfence.protocol.CoordinatorTokens;
 import io.shardfence.protocol.LatencyRecorder;
 import io.shardfence.protocol.NodeHistory;
@@ -66,6 +64,7 @@ import io.shardfence.shard.request.LeaderWatches;
 import io.shardfence.shard.request.PendingOperation;
 import io.shardfence.shard.state.ShardRules;
 import io.shardfence.transfer.Detours;
+import io.shardfence.transfer.Direction;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -225,7 +224,7 @@ public final class ServerNode implements Endpoint {
     /** Without {@code workers}, the server refuses to upload backups. */
     public void setBackupWorkers(BackupWorkers workers) {
         workers.limitReads(server.pacer().getBucket(Direction.INBOUND));
-server.backupWork().setWorkers(workers);
+        server.backupWork().setWorkers(workers);
     }
 
     /** Without {@code workers}, the server builds no table files for restores and imports. */

@@ -24,7 +24,7 @@ public final class JobReports {
         }
         tree.put("incremental", backup.getIncremental());
         tree.put("layer_count", backup.getLayerCount());
-tree.put("uploaded_row_count", backup.getUploadedRowCount());
+        tree.put("uploaded_row_count", backup.getUploadedRowCount());
         tree.put("added_byte_count", backup.getAddedByteCount());
         tree.put("total_byte_count", backup.getTotalByteCount());
         tree.put("unconfirmed_shards", backup.getUnconfirmedShardsList());

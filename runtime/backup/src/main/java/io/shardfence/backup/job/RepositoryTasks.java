@@ -1,13 +1,5 @@
 package io.shardfence.backup.job;
 
-import io.shardfence.protocol.wire.MergeItem;
-import io.shardfence.backup.repository.MergeSteps;
-import io.shardfence.protocol.wire.MergeSummary;
-import io.shardfence.protocol.wire.MergeSpec;
-import java.util.Optional;
-import io.shardfence.protocol.wire.PlanMerge;
-import io.shardfence.protocol.wire.MergePlan;
-
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.backup.ParallelTasks;
 import io.shardfence.api.backup.RowCounter;
@@ -15,11 +7,17 @@ import io.shardfence.backup.repository.BackupSteps;
 import io.shardfence.backup.repository.BackupVerifier;
 import io.shardfence.backup.repository.Catalog;
 import io.shardfence.backup.repository.JobMarkers;
+import io.shardfence.backup.repository.MergeSteps;
 import io.shardfence.backup.repository.Pruner;
 import io.shardfence.backup.repository.Repository;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.wire.BeginRepositoryJobCommand;
 import io.shardfence.protocol.wire.JobResult;
+import io.shardfence.protocol.wire.MergeItem;
+import io.shardfence.protocol.wire.MergePlan;
+import io.shardfence.protocol.wire.MergeSpec;
+import io.shardfence.protocol.wire.MergeSummary;
+import io.shardfence.protocol.wire.PlanMerge;
 import io.shardfence.protocol.wire.PrunePlan;
 import io.shardfence.protocol.wire.RepositoryTask;
 import io.shardfence.protocol.wire.TaskResult;
@@ -29,6 +27,7 @@ import java.io.IOException;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -36,15 +35,17 @@ import java.util.stream.IntStream;
 /** Runs the tasks of backup, verify, merge and prune jobs on an open repository: on a server, or in a command without a cluster. */
 public final class RepositoryTasks {
     /** Each holds up to 100 MiB of files in memory. */
-private static final int LOCAL_MERGE_ITEM_COUNT = 4;
+    private static final int LOCAL_MERGE_ITEM_COUNT = 4;
 
-private RepositoryTasks() {}
+    private RepositoryTasks() {}
 
     /** Runs a verify, merge or prune job in this process, with the tasks that its driver would send. Throws {@link AdminException} as that would fail. */
     public static JobResult runLocally(Repository repository, BeginRepositoryJobCommand job, Consumer<String> notices)
             throws IOException, InterruptedException {
         if (job.hasMerge()) {
-            return JobResult.newBuilder().setMerge(mergeLocally(new MergeSteps(repository), job.getMerge())).build();
+            return JobResult.newBuilder()
+                    .setMerge(mergeLocally(new MergeSteps(repository), job.getMerge()))
+                    .build();
         } else if (job.hasPrune()) {
             PrunePlan plan = runTask(
                             repository,
@@ -97,15 +98,22 @@ private RepositoryTasks() {}
         return result.addAllNotices(notices).build();
     }
 
-    private static MergeSummary mergeLocally(MergeSteps steps, MergeSpec spec) throws IOException, InterruptedException {
-        Optional<MergePlan> planned = steps.planMerge(PlanMerge.newBuilder().setSpec(spec).build());
+    private static MergeSummary mergeLocally(MergeSteps steps, MergeSpec spec)
+            throws IOException, InterruptedException {
+        Optional<MergePlan> planned =
+                steps.planMerge(PlanMerge.newBuilder().setSpec(spec).build());
         if (planned.isEmpty()) {
             return MergeSummary.getDefaultInstance();
         }
-        MergePlan plan = planned.get().toBuilder().setItemCount(Math.min(LOCAL_MERGE_ITEM_COUNT, planned.get().getPartCount())).build();
+        MergePlan plan = planned.get().toBuilder()
+                .setItemCount(Math.min(LOCAL_MERGE_ITEM_COUNT, planned.get().getPartCount()))
+                .build();
         ParallelTasks.runTasks(
                 IntStream.range(0, plan.getItemCount())
-                        .mapToObj(index -> MergeItem.newBuilder().setPlan(plan).setIndex(index).build())
+                        .mapToObj(index -> MergeItem.newBuilder()
+                                .setPlan(plan)
+                                .setIndex(index)
+                                .build())
                         .toList(),
                 steps::mergeItem);
         return steps.publishMerge(plan);
@@ -137,7 +145,7 @@ private RepositoryTasks() {}
             case MARK -> result.setHasMarker(JobMarkers.markRepository(repository, task.getMark()));
             case PREPARE_BACKUP -> result.setPrepared(steps.prepareBackup(task.getPrepareBackup()));
             case CHECK_BASE -> steps.checkBase(task.getCheckBase());
-case ASSEMBLE_BACKUP -> steps.assembleBackup(task.getAssembleBackup());
+            case ASSEMBLE_BACKUP -> steps.assembleBackup(task.getAssembleBackup());
             case PUBLISH_BACKUP ->
                 result.getResultBuilder()
                         .setBackup(Catalog.summarizeBackup(steps.publishBackup(task.getPublishBackup())));
@@ -159,13 +167,17 @@ case ASSEMBLE_BACKUP -> steps.assembleBackup(task.getAssembleBackup());
                 RowCounter counter = new BackupVerifier(repository, notices).verifyItem(task.getVerifyItem());
                 result.getResultBuilder().setRowCount(counter.getRowCount()).setByteCount(counter.getByteCount());
             }
-            case PLAN_MERGE -> new MergeSteps(repository).planMerge(task.getPlanMerge()).ifPresent(result::setMergePlan);
+            case PLAN_MERGE ->
+                new MergeSteps(repository).planMerge(task.getPlanMerge()).ifPresent(result::setMergePlan);
             case MERGE_ITEM -> {
                 RowCounter counter = new MergeSteps(repository).mergeItem(task.getMergeItem());
                 result.getResultBuilder().setRowCount(counter.getRowCount()).setByteCount(counter.getByteCount());
             }
-            case PUBLISH_MERGE -> result.getResultBuilder().setMerge(new MergeSteps(repository).publishMerge(task.getPublishMerge()));
-            case PLAN_PRUNE -> result.setPrunePlan(new Pruner(repository, catalog, task.getChecksOnlySuccessors()).planPrune(task.getPlanPrune()));
+            case PUBLISH_MERGE ->
+                result.getResultBuilder().setMerge(new MergeSteps(repository).publishMerge(task.getPublishMerge()));
+            case PLAN_PRUNE ->
+                result.setPrunePlan(
+                        new Pruner(repository, catalog, task.getChecksOnlySuccessors()).planPrune(task.getPlanPrune()));
             case EXECUTE_PRUNE ->
                 result.getResultBuilder().setPrune(new Pruner(repository, catalog).executePlan(task.getExecutePrune()));
             case KIND_NOT_SET -> throw new IOException("the task has no kind that this version knows");

@@ -1,8 +1,5 @@
 package io.shardfence.backup.job;
 
-import org.jspecify.annotations.Nullable;
-import io.shardfence.protocol.env.TokenBucket;
-
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.backup.repository.Catalog;
 import io.shardfence.backup.repository.JobMarkers;
@@ -13,6 +10,7 @@ import io.shardfence.config.ConfigException;
 import io.shardfence.protocol.env.BackupWorkers;
 import io.shardfence.protocol.env.BackupWorkers.CutSource;
 import io.shardfence.protocol.env.Scheduler;
+import io.shardfence.protocol.env.TokenBucket;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.RepositoryAccess;
 import io.shardfence.protocol.wire.RepositoryTask;
@@ -32,6 +30,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,14 +50,15 @@ public final class ServerWorkers implements BackupWorkers {
     private final ExecutorService verifyThreads =
             Executors.newFixedThreadPool(THREAD_COUNT, ServerWorkers::createThread);
     /** A short merge of new layers does not wait for a long one of old layers, which has one item on each server. */
-    private final ExecutorService mergeThreads = Executors.newFixedThreadPool(THREAD_COUNT, ServerWorkers::createThread);
+    private final ExecutorService mergeThreads =
+            Executors.newFixedThreadPool(THREAD_COUNT, ServerWorkers::createThread);
 
     /** For the other tasks, which must not wait for one that hangs on another repository. {@code ServerTasks} bounds their number. */
     private final ExecutorService taskThreads = Executors.newCachedThreadPool(ServerWorkers::createThread);
 
     private volatile @Nullable TokenBucket readLimit;
 
-private interface Work {
+    private interface Work {
         WorkProgress.Builder run(Repository repository, Consumer<WorkProgress.Builder> reporter)
                 throws IOException, InterruptedException;
     }
@@ -111,8 +111,8 @@ private interface Work {
                 reporter -> {
                     WorkProgress.Builder progress = runWork(task.getRepository(), work, reporter);
                     // The command can verify or prune by itself, so it does not wait for a mount.
-                    return progress.setRejected(
-                            progress.getLacksRepository() && (task.hasPlanVerify() || task.hasPlanPrune() || task.hasPlanMerge()));
+                    return progress.setRejected(progress.getLacksRepository()
+                            && (task.hasPlanVerify() || task.hasPlanPrune() || task.hasPlanMerge()));
                 });
     }
 

@@ -1,7 +1,5 @@
 package io.shardfence.backup.job;
 
-import io.shardfence.backup.repository.RunWriter;
-
 import io.shardfence.api.backup.BackupSet;
 import io.shardfence.api.backup.ParallelTasks;
 import io.shardfence.api.backup.RestoreSource;
@@ -12,6 +10,7 @@ import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.backup.load.TableSizeEstimator;
 import io.shardfence.backup.repository.BackupReader;
 import io.shardfence.backup.repository.BlobReader;
+import io.shardfence.backup.repository.RunWriter;
 import io.shardfence.backup.repository.TemporaryBackup;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.RowChecksums;

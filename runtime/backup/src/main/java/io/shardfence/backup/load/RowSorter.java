@@ -1,12 +1,11 @@
 package io.shardfence.backup.load;
 
-import io.shardfence.backup.repository.RunWriter;
-
 import com.google.protobuf.ByteString;
 import io.shardfence.api.backup.ParallelTasks;
 import io.shardfence.api.backup.RowCounter;
 import io.shardfence.api.backup.RowFile;
 import io.shardfence.api.backup.RowSource;
+import io.shardfence.backup.repository.RunWriter;
 import io.shardfence.backup.repository.TemporaryBackup;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.RowChecksums;

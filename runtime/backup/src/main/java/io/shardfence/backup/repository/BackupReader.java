@@ -23,7 +23,7 @@ public final class BackupReader {
     private final List<LayerMap> layers = new ArrayList<>();
 
     /** The runs that have the rows up to {@code lastPosition}, inclusive. Of those with a key, the first prevails. If {@code incremental}, they have only the changes since some layer that the reader lacks. */
- record RunSpan(List<BackupRun> runs, long lastPosition, boolean incremental) {}
+    record RunSpan(List<BackupRun> runs, long lastPosition, boolean incremental) {}
 
     public BackupReader(Repository repository, BackupManifest manifest) throws IOException {
         this(repository.getBlobReader(), manifest);
@@ -138,20 +138,20 @@ public final class BackupReader {
         int finalEnd = space.getChunk(lastPosition) + 1;
         int end = finalEnd;
         List<BackupRun> runs = new ArrayList<>();
-boolean incremental = true;
+        boolean incremental = true;
         for (LayerMap layer : layers) {
             runs.addAll(indexes.readBlob(layer.getPart(chunk).getPart(), BackupPart.parser())
                     .getRunsList());
             end = Math.min(end, layer.getRangeEnd(chunk));
             incremental = layer.getPart(chunk).getIncremental();
-if (!incremental) {
+            if (!incremental) {
                 break;
             }
         }
         return new RunSpan(runs, end == finalEnd ? lastPosition : space.getLastPosition(end - 1), incremental);
-}
+    }
 
-/** Returns false if {@code visitor} did. */
+    /** Returns false if {@code visitor} did. */
     static boolean mergeRuns(
             RunCursor.Caches caches,
             List<BackupRun> newestFirst,

@@ -1,14 +1,13 @@
 package io.shardfence.backup.repository;
 
-import io.shardfence.protocol.wire.BlobReference;
-import io.shardfence.protocol.wire.CheckBase;
-
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.backup.BackupCut;
 import io.shardfence.api.backup.Failures;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.wire.BackupManifest;
 import io.shardfence.protocol.wire.BackupState;
+import io.shardfence.protocol.wire.BlobReference;
+import io.shardfence.protocol.wire.CheckBase;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.PartSummary;
 import io.shardfence.protocol.wire.PendingBackup;
@@ -191,8 +190,8 @@ public final class BackupSteps {
 
     /** Returns the base, or the default instance for a full backup. */
     private BackupManifest writePending(String id, PrepareBackup request) throws IOException {
-BackupManifest base =
-                (request.getFull() ? Optional.<BackupManifest>empty() : findBase(request.getScheduled())).orElse(BackupManifest.getDefaultInstance());
+        BackupManifest base = (request.getFull() ? Optional.<BackupManifest>empty() : findBase(request.getScheduled()))
+                .orElse(BackupManifest.getDefaultInstance());
         catalog.writePending(PendingBackup.newBuilder()
                 .setBaseRowVersion(base.getRowVersion())
                 .setManifest(base.toBuilder()
@@ -224,7 +223,9 @@ BackupManifest base =
         String reason;
         try {
             BackupManifest newest = Layers.applyMerges(repository, catalog.readManifest(null));
-            long unmergedCount = newest.getLayersList().stream().takeWhile(layer -> !Layers.isMerged(layer)).count();
+            long unmergedCount = newest.getLayersList().stream()
+                    .takeWhile(layer -> !Layers.isMerged(layer))
+                    .count();
             if (newest.getLayersCount() >= MAX_LAYER_COUNT) {
                 reason = "backup " + newest.getBackupId() + " has " + newest.getLayersCount() + " layers";
             } else if (!scheduled && unmergedCount >= MAX_UNMERGED_LAYER_COUNT) {
@@ -232,7 +233,7 @@ BackupManifest base =
             } else if (newest.getCutsCount() == 0) {
                 reason = "backup " + newest.getBackupId() + " is of an earlier release, and does not name its history";
             } else {
-                
+
                 return Optional.of(newest);
             }
         } catch (AdminException e) {

@@ -12,7 +12,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /** Verifies one share of a backup. A job runs the shares on the servers, and a command without a cluster on its own threads. */
 public final class BackupVerifier {
@@ -95,7 +94,7 @@ public final class BackupVerifier {
     }
 
     private static List<PartSummary> selectShare(List<PartSummary> parts, VerifyItem item) {
-return FileCheck.selectShare(parts, item.getIndex(), item.getItemCount());
+        return FileCheck.selectShare(parts, item.getIndex(), item.getItemCount());
     }
 
     private void writeRecord(PartSummary part) {

@@ -79,7 +79,9 @@ public final class Catalog {
                 .setBackup(manifest.getBackupId())
                 .setTimeUs(manifest.getTimeUs())
                 .setMapVersion(manifest.getMapVersion())
-                .setIncremental(manifest.getLayersCount() > 1).setLayerCount(manifest.getLayersCount()).setNeedsMerge(MergePolicy.needsMerge(manifest))
+                .setIncremental(manifest.getLayersCount() > 1)
+                .setLayerCount(manifest.getLayersCount())
+                .setNeedsMerge(MergePolicy.needsMerge(manifest))
                 .setUploadedRowCount(manifest.getUploadedRowCount())
                 .setAddedByteCount(manifest.getAddedByteCount())
                 .setTotalByteCount(manifest.getTotalByteCount())
@@ -240,7 +242,8 @@ public final class Catalog {
 
     /** Writes the backup's layer, and checks all the files that it needs. Every shard must have uploaded its part. */
     public BackupManifest createManifest(PendingBackup pending) throws IOException, InterruptedException {
-        BackupManifest manifest = createManifest(pending, readParts(pending.getManifest().getBackupId(), pending.getCutsCount()));
+        BackupManifest manifest =
+                createManifest(pending, readParts(pending.getManifest().getBackupId(), pending.getCutsCount()));
         FileCheck.checkLayers(repository, manifest.getLayersList().subList(1, manifest.getLayersCount()));
         return manifest;
     }
@@ -263,7 +266,9 @@ public final class Catalog {
         long byteCount = Layers.sumBytes(layer, List.of(parts));
         BackupManifest.Builder manifest = pending.getManifest().toBuilder()
                 .clearLayers()
-                .addLayers(layer).clearLayerByteCounts().addLayerByteCounts(byteCount)
+                .addLayers(layer)
+                .clearLayerByteCounts()
+                .addLayerByteCounts(byteCount)
                 .setAddedByteCount(byteCount)
                 .setUploadedRowCount(
                         Stream.of(parts).mapToLong(PartSummary::getRowCount).sum());
@@ -273,13 +278,14 @@ public final class Catalog {
                 .forEach(unconfirmedShards::add);
         if (Stream.of(parts).anyMatch(PartSummary::getIncremental)) {
             unconfirmedShards.addAll(manifest.getUnconfirmedShardsList());
-            manifest.addAllLayers(Layers.refineLayers(repository, pending.getManifest())).addAllLayerByteCounts(pending.getManifest().getLayerByteCountsList())
+            manifest.addAllLayers(Layers.refineLayers(repository, pending.getManifest()))
+                    .addAllLayerByteCounts(pending.getManifest().getLayerByteCountsList())
                     .setTotalByteCount(manifest.getTotalByteCount() + byteCount);
         } else {
             manifest.setTotalByteCount(byteCount);
         }
         FileCheck.checkLayers(repository, List.of(layer));
-return manifest.clearUnconfirmedShards()
+        return manifest.clearUnconfirmedShards()
                 .addAllUnconfirmedShards(unconfirmedShards)
                 .build();
     }

@@ -1,10 +1,10 @@
 package io.shardfence.backup.repository;
 
+import com.google.protobuf.ByteString;
 import io.shardfence.protocol.wire.BlobSpan;
 import io.shardfence.protocol.wire.BlockIndex;
-import com.google.protobuf.ByteString;
-import io.shardfence.protocol.wire.RowList;
 import io.shardfence.protocol.wire.Row;
+import io.shardfence.protocol.wire.RowList;
 import java.util.function.UnaryOperator;
 
 /** The blocks and the index of one data file, in memory. */
@@ -68,7 +68,8 @@ final class DataFile {
 
     private void finishBlock() {
         if (blockBytes > 0) {
-            index.addBlocks(blockSpan.setBlob(buffer.appendBlob(block.build(), blobCopier).toBuilder().clearFile()));
+            index.addBlocks(blockSpan.setBlob(
+                    buffer.appendBlob(block.build(), blobCopier).toBuilder().clearFile()));
             block.clear();
             blockBytes = 0;
         }

@@ -1,9 +1,5 @@
 package io.shardfence.backup.repository;
 
-import java.util.stream.Collectors;
-import java.util.Set;
-import java.util.stream.IntStream;
-
 import io.shardfence.api.backup.ParallelTasks;
 import io.shardfence.api.backup.RowCounter;
 import io.shardfence.protocol.wire.BackupLayer;
@@ -19,6 +15,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Checks the files of some layers. */
 public final class FileCheck {

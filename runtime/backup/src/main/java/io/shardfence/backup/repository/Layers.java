@@ -1,17 +1,17 @@
 package io.shardfence.backup.repository;
 
-import java.util.List;
-import java.io.IOException;
-import io.shardfence.protocol.wire.MergedLayer;
-import java.util.Optional;
+import io.shardfence.api.admin.AdminException;
+import io.shardfence.protocol.ChunkSpace;
+import io.shardfence.protocol.wire.BackupLayer;
+import io.shardfence.protocol.wire.BackupManifest;
 import io.shardfence.protocol.wire.BlobReference;
 import io.shardfence.protocol.wire.ChunkRange;
-import io.shardfence.api.admin.AdminException;
-import java.util.ArrayList;
+import io.shardfence.protocol.wire.MergedLayer;
 import io.shardfence.protocol.wire.PartSummary;
-import io.shardfence.protocol.wire.BackupLayer;
-import io.shardfence.protocol.ChunkSpace;
-import io.shardfence.protocol.wire.BackupManifest;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 
 /**
  * Changes a manifest's list of layers without changing its rows. The layers from that of backup X on always have exactly the rows of X,
@@ -41,7 +41,8 @@ final class Layers {
 
     /** Returns the bytes of the layer at {@code reference}, with those of its parts. */
     static long sumBytes(BlobReference reference, List<PartSummary> parts) {
-        return reference.getLength() + parts.stream().mapToLong(PartSummary::getStoredByteCount).sum();
+        return reference.getLength()
+                + parts.stream().mapToLong(PartSummary::getStoredByteCount).sum();
     }
 
     /** Returns {@code manifest} with the size of each layer, and with the result of each finished merge in place of its inputs. */
@@ -58,9 +59,11 @@ final class Layers {
             try {
                 Optional<MergedLayer> merged = repository.findAvailableRecord(
                         getMergedLayerFile(Catalog.getBackupId(layers.get(index))), MergedLayer.parser());
-                int endIndex = merged.map(found -> findLayer(layers, found.getBaseId())).orElse(-1);
+                int endIndex = merged.map(found -> findLayer(layers, found.getBaseId()))
+                        .orElse(-1);
                 if (endIndex > index + 1) {
-                    layers.set(index, refineLayer(repository, merged.orElseThrow().getLayer(), manifest.getChunkCount()));
+                    layers.set(
+                            index, refineLayer(repository, merged.orElseThrow().getLayer(), manifest.getChunkCount()));
                     byteCounts.set(index, merged.orElseThrow().getByteCount());
                     layers.subList(index + 1, endIndex).clear();
                     byteCounts.subList(index + 1, endIndex).clear();
@@ -74,7 +77,8 @@ final class Layers {
                 .addAllLayers(layers)
                 .clearLayerByteCounts()
                 .addAllLayerByteCounts(byteCounts)
-                .setTotalByteCount(byteCounts.stream().mapToLong(Long::longValue).sum())
+                .setTotalByteCount(
+                        byteCounts.stream().mapToLong(Long::longValue).sum())
                 .build();
     }
 
@@ -92,10 +96,13 @@ final class Layers {
 
     /** Returns the index of the layer of {@code backupId}, or -1. That of the empty id is the end of {@code layers}. */
     private static int findLayer(List<BlobReference> layers, String backupId) {
-        return backupId.isEmpty() ? layers.size() : layers.stream().map(Catalog::getBackupId).toList().indexOf(backupId);
+        return backupId.isEmpty()
+                ? layers.size()
+                : layers.stream().map(Catalog::getBackupId).toList().indexOf(backupId);
     }
 
-    private static BlobReference refineLayer(Repository repository, BlobReference reference, int chunkCount) throws IOException {
+    private static BlobReference refineLayer(Repository repository, BlobReference reference, int chunkCount)
+            throws IOException {
         BackupLayer.Builder layer = repository.readBlob(reference, BackupLayer.parser()).toBuilder();
         int layerChunkCount = layer.getPartsList().stream()
                 .flatMap(part -> part.getChunksList().stream())

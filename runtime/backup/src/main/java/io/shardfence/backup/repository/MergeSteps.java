@@ -1,24 +1,24 @@
 package io.shardfence.backup.repository;
 
+import io.shardfence.api.admin.AdminException;
+import io.shardfence.api.backup.Failures;
 import io.shardfence.api.backup.ParallelTasks;
+import io.shardfence.api.backup.RowCounter;
+import io.shardfence.protocol.ChunkSpace;
+import io.shardfence.protocol.wire.BackupLayer;
+import io.shardfence.protocol.wire.BackupManifest;
+import io.shardfence.protocol.wire.BlobReference;
+import io.shardfence.protocol.wire.MergeItem;
+import io.shardfence.protocol.wire.MergePlan;
+import io.shardfence.protocol.wire.MergeSummary;
+import io.shardfence.protocol.wire.MergedLayer;
+import io.shardfence.protocol.wire.PartSummary;
+import io.shardfence.protocol.wire.PlanMerge;
 import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import io.shardfence.protocol.wire.BlobReference;
-import io.shardfence.protocol.wire.PlanMerge;
-import io.shardfence.api.backup.RowCounter;
-import io.shardfence.api.admin.AdminException;
-import io.shardfence.protocol.wire.PartSummary;
-import io.shardfence.protocol.wire.MergeItem;
-import java.util.List;
-import io.shardfence.protocol.wire.MergeSummary;
-import java.util.Optional;
-import io.shardfence.protocol.wire.MergePlan;
-import io.shardfence.protocol.ChunkSpace;
-import io.shardfence.protocol.wire.BackupManifest;
-import io.shardfence.protocol.wire.MergedLayer;
-import io.shardfence.api.backup.Failures;
-import io.shardfence.protocol.wire.BackupLayer;
 
 /**
  * The steps of a merge job, which writes one layer with the effect of a backup's newest ones. Any server may repeat each step.
@@ -41,7 +41,9 @@ public final class MergeSteps {
         int idleCount = (int) manifest.getLayersList().stream()
                 .takeWhile(layer -> Catalog.getBackupId(layer).compareTo(request.getBusyBackupId()) > 0)
                 .count();
-        int layerCount = request.getSpec().getAll() ? manifest.getLayersCount() : MergePolicy.selectLayerCount(manifest, idleCount);
+        int layerCount = request.getSpec().getAll()
+                ? manifest.getLayersCount()
+                : MergePolicy.selectLayerCount(manifest, idleCount);
         if (layerCount < 2) {
             return Optional.empty();
         }
@@ -49,9 +51,14 @@ public final class MergeSteps {
                 .addAllLayers(manifest.getLayersList().subList(0, layerCount))
                 .setChunkCount(manifest.getChunkCount())
                 .setBackupId(manifest.getBackupId())
-                .setBaseId(layerCount == manifest.getLayersCount() ? "" : Catalog.getBackupId(manifest.getLayers(layerCount)))
+                .setBaseId(
+                        layerCount == manifest.getLayersCount()
+                                ? ""
+                                : Catalog.getBackupId(manifest.getLayers(layerCount)))
                 .setDirectory(Layers.createMergeDirectory(manifest.getBackupId()))
-                .setPartCount(repository.readBlob(manifest.getLayers(0), BackupLayer.parser()).getPartsCount())
+                .setPartCount(repository
+                        .readBlob(manifest.getLayers(0), BackupLayer.parser())
+                        .getPartsCount())
                 .build());
     }
 
@@ -62,9 +69,14 @@ public final class MergeSteps {
         try {
             BackupReader reader = new BackupReader(
                     repository,
-                    BackupManifest.newBuilder().setChunkCount(plan.getChunkCount()).addAllLayers(plan.getLayersList()).build());
+                    BackupManifest.newBuilder()
+                            .setChunkCount(plan.getChunkCount())
+                            .addAllLayers(plan.getLayersList())
+                            .build());
             for (int index = item.getIndex(); index < plan.getPartCount(); index += plan.getItemCount()) {
-                if (repository.findAvailableRecord(getSummaryFile(plan, index), BackupLayer.parser()).isEmpty()) {
+                if (repository
+                        .findAvailableRecord(getSummaryFile(plan, index), BackupLayer.parser())
+                        .isEmpty()) {
                     PartMerger merger = new PartMerger(repository, getPartDirectory(plan, index), counter);
                     repository.writeRecord(
                             getSummaryFile(plan, index),
@@ -85,7 +97,8 @@ public final class MergeSteps {
             FileCheck.checkParts(repository, parts);
         } catch (AdminException e) {
             // No backup has these files yet, so this must not count as damage that needs a full backup.
-            throw Failures.createRetryable("the merged layer is incomplete: " + e.getOutcome().getReason());
+            throw Failures.createRetryable(
+                    "the merged layer is incomplete: " + e.getOutcome().getReason());
         }
         BlobReference layer = repository.writeRecord(
                 FileBuffer.createUniqueName(plan.getDirectory() + "/layer"),
@@ -93,8 +106,15 @@ public final class MergeSteps {
         long byteCount = Layers.sumBytes(layer, parts);
         repository.writeAndReadBackRecord(
                 Layers.getMergedLayerFile(plan.getBackupId()),
-                MergedLayer.newBuilder().setLayer(layer).setBaseId(plan.getBaseId()).setByteCount(byteCount).build());
-        return MergeSummary.newBuilder().setMergedLayerCount(plan.getLayersCount()).setAddedByteCount(byteCount).build();
+                MergedLayer.newBuilder()
+                        .setLayer(layer)
+                        .setBaseId(plan.getBaseId())
+                        .setByteCount(byteCount)
+                        .build());
+        return MergeSummary.newBuilder()
+                .setMergedLayerCount(plan.getLayersCount())
+                .setAddedByteCount(byteCount)
+                .build();
     }
 
     private List<PartSummary> readParts(MergePlan plan) throws IOException, InterruptedException {
@@ -104,13 +124,16 @@ public final class MergeSteps {
                 index -> summaries[index] = repository
                         .findRecord(getSummaryFile(plan, index), BackupLayer.parser())
                         .orElseThrow(() -> Repository.createDamage(getSummaryFile(plan, index), "is missing")));
-        return Stream.of(summaries).flatMap(summary -> summary.getPartsList().stream()).toList();
+        return Stream.of(summaries)
+                .flatMap(summary -> summary.getPartsList().stream())
+                .toList();
     }
 
     /** A prune may delete the input layers once a later backup has replaced them. */
     private AdminException explainDamage(MergePlan plan, AdminException damage) throws IOException {
         BackupManifest newest = Layers.applyMerges(repository, catalog.readManifest(null));
-        return FileCheck.listDirectories(newest.getLayersList()).containsAll(FileCheck.listDirectories(plan.getLayersList()))
+        return FileCheck.listDirectories(newest.getLayersList())
+                        .containsAll(FileCheck.listDirectories(plan.getLayersList()))
                 ? damage
                 : Failures.createRetryable("backup " + newest.getBackupId() + " no longer has the layers to merge, and "
                         + damage.getOutcome().getReason());

@@ -1,15 +1,15 @@
 package io.shardfence.backup.repository;
 
-import java.util.List;
+import io.shardfence.api.backup.RowCounter;
+import io.shardfence.protocol.ChunkSpace;
+import io.shardfence.protocol.wire.BackupLayer;
+import io.shardfence.protocol.wire.BackupPart;
+import io.shardfence.protocol.wire.ChunkRange;
+import io.shardfence.protocol.wire.PartSummary;
 import io.shardfence.protocol.wire.Row;
 import java.io.IOException;
-import io.shardfence.protocol.ChunkSpace;
-import io.shardfence.api.backup.RowCounter;
-import io.shardfence.protocol.wire.ChunkRange;
-import io.shardfence.protocol.wire.BackupPart;
-import io.shardfence.protocol.wire.PartSummary;
-import io.shardfence.protocol.wire.BackupLayer;
 import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Writes the newest row or delete of each key in some chunks. The chunks for which the input has all rows get a part of their own, which
@@ -35,7 +35,8 @@ final class PartMerger {
     }
 
     /** Returns up to two parts, which together have {@code chunks}. Those must be ascending. */
-    BackupLayer mergeChunks(BackupReader reader, ChunkSpace space, List<ChunkRange> chunks) throws IOException, InterruptedException {
+    BackupLayer mergeChunks(BackupReader reader, ChunkSpace space, List<ChunkRange> chunks)
+            throws IOException, InterruptedException {
         RunCursor.Caches caches = reader.createCaches();
         for (ChunkRange range : chunks) {
             for (int start = range.getStart(); start < range.getEnd(); ) {
@@ -72,8 +73,10 @@ final class PartMerger {
         }
 
         void addChunks(int start, int end) {
-            boolean extendsLast = !chunks.isEmpty() && chunks.get(chunks.size() - 1).getEnd() == start;
-            chunks.add(ChunkSpace.createRange(extendsLast ? chunks.remove(chunks.size() - 1).getStart() : start, end));
+            boolean extendsLast =
+                    !chunks.isEmpty() && chunks.get(chunks.size() - 1).getEnd() == start;
+            chunks.add(ChunkSpace.createRange(
+                    extendsLast ? chunks.remove(chunks.size() - 1).getStart() : start, end));
         }
 
         void addRows(MergeCursor merge) throws IOException, InterruptedException {
@@ -84,7 +87,9 @@ final class PartMerger {
                     Row row = head.getRow();
                     (head.holdsDeletes() ? deletes : rows).addRow(head.getPosition(), row);
                     part.setRowCount(part.getRowCount() + 1)
-                            .setByteCount(part.getByteCount() + row.getKey().size() + row.getValue().size());
+                            .setByteCount(part.getByteCount()
+                                    + row.getKey().size()
+                                    + row.getValue().size());
                     counter.acceptRow(row.getKey(), row.getValue());
                 }
                 merge.advance();
@@ -92,7 +97,8 @@ final class PartMerger {
         }
 
         PartSummary.Builder finishPart() throws IOException {
-            part.addRuns(rows.finishRun()).addRuns(deletes.finishRun().toBuilder().setDeleteVersion(DELETE_VERSION));
+            part.addRuns(rows.finishRun())
+                    .addRuns(deletes.finishRun().toBuilder().setDeleteVersion(DELETE_VERSION));
             return PartWriter.writePartFile(repository, directory, part.build()).addAllChunks(chunks);
         }
 

@@ -10,12 +10,9 @@ import io.shardfence.protocol.env.BackupWorkers.CutSource;
 import io.shardfence.protocol.wire.BackupPart;
 import io.shardfence.protocol.wire.BackupRun;
 import io.shardfence.protocol.wire.BlobReference;
-import io.shardfence.protocol.wire.BlobSpan;
-import io.shardfence.protocol.wire.BlockIndex;
 import io.shardfence.protocol.wire.PartSummary;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.RowCursor;
-import io.shardfence.protocol.wire.RowList;
 import io.shardfence.protocol.wire.WorkProgress;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -46,7 +43,7 @@ public final class PartWriter {
     private final int maxFileBytes;
     private final String directory;
     private final BackupPart.Builder part = BackupPart.newBuilder();
-    
+
     private final ExecutorService writers = Executors.newFixedThreadPool(MAX_PENDING_FILE_COUNT);
     private final Queue<PendingFile> pendingFiles = new ArrayDeque<>();
     private final SlabPool slabs = new SlabPool();
@@ -142,7 +139,9 @@ public final class PartWriter {
 
     private void addRow(long position, Row row) {
         part.setRowCount(part.getRowCount() + 1)
-                .setByteCount(part.getByteCount() + row.getKey().size() + row.getValue().size());
+                .setByteCount(part.getByteCount()
+                        + row.getKey().size()
+                        + row.getValue().size());
         file.addRow(position, row);
     }
 
@@ -152,8 +151,10 @@ public final class PartWriter {
         } else {
             run.setNext(next);
         }
-if (file.isEmpty()) { return; }
-run.addFiles(file.finishFile());
+        if (file.isEmpty()) {
+            return;
+        }
+        run.addFiles(file.finishFile());
         awaitFiles(MAX_PENDING_FILE_COUNT - 1);
         FileBuffer finished = file.getBuffer();
         Future<?> write = writers.submit(() -> {
@@ -161,7 +162,7 @@ run.addFiles(file.finishFile());
             return null;
         });
         pendingFiles.add(new PendingFile(write, part.build(), slabs.sealSlabs()));
-        
+
         file = createDataFile();
     }
 
@@ -176,7 +177,7 @@ run.addFiles(file.finishFile());
     }
 
     private void writeSummary() throws IOException {
-repository.writeRecord(
+        repository.writeRecord(
                 Catalog.getSummaryFile(backupId, source.cut().getShard()),
                 writePartFile(repository, directory, part.build())
                         .addAllChunks(source.cut().getChunksList())
@@ -186,7 +187,8 @@ repository.writeRecord(
     }
 
     /** Writes the list of the files of {@code part}, and returns its summary without chunks. */
-    static PartSummary.Builder writePartFile(Repository repository, String directory, BackupPart part) throws IOException {
+    static PartSummary.Builder writePartFile(Repository repository, String directory, BackupPart part)
+            throws IOException {
         BlobReference reference = repository.writeRecord(FileBuffer.createUniqueName(directory + "/part"), part);
         long dataByteCount = part.getRunsList().stream()
                 .flatMap(run -> run.getFilesList().stream())

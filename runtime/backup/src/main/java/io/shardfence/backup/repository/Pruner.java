@@ -1,9 +1,5 @@
 package io.shardfence.backup.repository;
 
-import java.util.Objects;
-import java.util.stream.Collectors;
-import java.util.NavigableSet;
-
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.backup.Failures;
 import io.shardfence.protocol.wire.BackupManifest;
@@ -20,10 +16,13 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Deletes backups and files, but only what a complete view of the repository proves to be unneeded. */
 public final class Pruner {
@@ -175,9 +174,15 @@ public final class Pruner {
         List<BackupManifest> kept = readManifests(keptIds);
         NavigableSet<String> sortedIds = new TreeSet<>(keptIds);
         Set<String> checkedIds = checksOnlySuccessors
-                ? prunedIds.stream().map(sortedIds::higher).filter(Objects::nonNull).collect(Collectors.toSet())
+                ? prunedIds.stream()
+                        .map(sortedIds::higher)
+                        .filter(Objects::nonNull)
+                        .collect(Collectors.toSet())
                 : sortedIds;
-        FileCheck.checkLayers(repository, kept.stream().filter(manifest -> checkedIds.contains(manifest.getBackupId()))
+        FileCheck.checkLayers(
+                repository,
+                kept.stream()
+                        .filter(manifest -> checkedIds.contains(manifest.getBackupId()))
                         .flatMap(manifest -> manifest.getLayersList().stream())
                         .distinct()
                         .toList());
@@ -218,7 +223,9 @@ public final class Pruner {
         List<Set<String>> prunedDirectories = new ArrayList<>();
         for (String id : prunedIds) {
             try {
-                catalog.findManifest(id).ifPresent(manifest -> prunedDirectories.add(FileCheck.listDirectories(manifest.getLayersList())));
+                catalog.findManifest(id)
+                        .ifPresent(
+                                manifest -> prunedDirectories.add(FileCheck.listDirectories(manifest.getLayersList())));
             } catch (AdminException e) {
                 // One failed read does not prove damage, so the backup counts as intact and as sharing no layer.
                 prunedDirectories.add(Set.of());
@@ -227,8 +234,8 @@ public final class Pruner {
         if (prunedDirectories.isEmpty()) {
             return;
         }
-        Predicate<BlobReference> isUnshared =
-                layer -> !prunedDirectories.stream().allMatch(directories -> directories.contains(FileCheck.getDirectory(layer)));
+        Predicate<BlobReference> isUnshared = layer -> !prunedDirectories.stream()
+                .allMatch(directories -> directories.contains(FileCheck.getDirectory(layer)));
         if (hasVerifiedBackup(kept, isUnshared)) {
             return;
         }
@@ -291,9 +298,7 @@ public final class Pruner {
     private Optional<String> findDamage(BlobReference layer) throws IOException, InterruptedException {
         try {
             FileCheck.checkBlocks(
-                    repository,
-                    new VerificationRecords(repository)
-                            .listUnverified(listExistingParts(layer)));
+                    repository, new VerificationRecords(repository).listUnverified(listExistingParts(layer)));
             return Optional.empty();
         } catch (AdminException e) {
             return Optional.of(e.getOutcome().getReason());

@@ -1,10 +1,5 @@
 package io.shardfence.backup.repository;
 
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.TimeUnit;
-import io.shardfence.protocol.env.TokenBucket;
-import java.io.InterruptedIOException;
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
@@ -12,13 +7,17 @@ import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.backup.Failures;
 import io.shardfence.backup.store.ObjectStore;
 import io.shardfence.protocol.Protos;
+import io.shardfence.protocol.env.TokenBucket;
 import io.shardfence.protocol.wire.BlobReference;
 import io.shardfence.protocol.wire.RepositoryAccess;
 import io.shardfence.protocol.wire.RepositoryHeader;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and writes the messages in a backup repository. Damage is an {@link AdminException} that names the file. */
@@ -32,7 +31,7 @@ public final class Repository implements AutoCloseable {
     private final RepositoryAccess access;
     private final RepositoryHeader header;
     private final BlobCodec codec;
-private volatile @Nullable TokenBucket readLimit;
+    private volatile @Nullable TokenBucket readLimit;
 
     private Repository(CheckedStore store, RepositoryAccess access, RepositoryHeader header) {
         this.store = store;
@@ -135,10 +134,10 @@ private volatile @Nullable TokenBucket readLimit;
     }
 
     FileBuffer createFileBuffer(String file) {
-return new FileBuffer(file, codec);
-}
+        return new FileBuffer(file, codec);
+    }
 
-DataFile createDataFile(String directory, SlabPool slabs) {
+    DataFile createDataFile(String directory, SlabPool slabs) {
         return new DataFile(
                 createFileBuffer(FileBuffer.createUniqueName(directory + "/rows")),
                 DataFile.REPOSITORY_BLOCK_BYTES,

@@ -1,9 +1,9 @@
 package io.shardfence.backup.repository;
 
 import io.shardfence.protocol.wire.BackupRun;
-import java.util.function.Supplier;
-import java.io.IOException;
 import io.shardfence.protocol.wire.Row;
+import java.io.IOException;
+import java.util.function.Supplier;
 
 /** Writes the data files of one run, one after the other and on the caller's thread. */
 public final class RunWriter {

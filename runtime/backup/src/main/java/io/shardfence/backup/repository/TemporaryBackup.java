@@ -1,7 +1,5 @@
 package io.shardfence.backup.repository;
 
-import java.util.function.UnaryOperator;
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.shardfence.protocol.wire.BackupLayer;
@@ -9,12 +7,8 @@ import io.shardfence.protocol.wire.BackupManifest;
 import io.shardfence.protocol.wire.BackupPart;
 import io.shardfence.protocol.wire.BackupRun;
 import io.shardfence.protocol.wire.BlobReference;
-import io.shardfence.protocol.wire.BlobSpan;
-import io.shardfence.protocol.wire.BlockIndex;
 import io.shardfence.protocol.wire.ChunkRange;
 import io.shardfence.protocol.wire.PartSummary;
-import io.shardfence.protocol.wire.Row;
-import io.shardfence.protocol.wire.RowList;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
@@ -28,6 +22,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +32,6 @@ import org.jspecify.annotations.Nullable;
 public final class TemporaryBackup implements BlobReader.FileReader, Closeable {
     /** A table file takes only a small part of each run of an import, and reads the blocks at both ends in full. */
     private static final int BLOCK_BYTES = 64 << 10;
-    
 
     private static final int FILE_BYTES = 8 << 20;
     private static final BlobCodec CODEC = new BlobCodec(ByteString.EMPTY);
@@ -69,7 +63,8 @@ public final class TemporaryBackup implements BlobReader.FileReader, Closeable {
     }
 
     public RunWriter createRun() {
-        return new RunWriter(() -> new DataFile(createFile(), BLOCK_BYTES, UnaryOperator.identity()), FILE_BYTES, this::writeFile);
+        return new RunWriter(
+                () -> new DataFile(createFile(), BLOCK_BYTES, UnaryOperator.identity()), FILE_BYTES, this::writeFile);
     }
 
     /** Returns one run with the rows of {@code runs}, of which the first one with a key prevails. */
@@ -153,5 +148,4 @@ public final class TemporaryBackup implements BlobReader.FileReader, Closeable {
                 "cannot write a temporary file in " + directory + ": " + cause + "; choose another --temp-directory",
                 cause);
     }
-
 }

@@ -1,50 +1,50 @@
 package io.shardfence.backup.repository;
 
-import io.shardfence.protocol.wire.VerifyItem;
-import io.shardfence.protocol.wire.PruneSpec;
-import io.shardfence.protocol.wire.VerifySpec;
-
-import io.shardfence.protocol.RowChecksums;
-import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.BeforeEach;
-import io.shardfence.protocol.wire.PrepareBackup;
-import io.shardfence.protocol.env.BackupWorkers.CutSource;
-import io.shardfence.protocol.env.BackupWorkers.CutPage;
-import io.shardfence.protocol.wire.OutcomeStatus;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Map;
-import com.google.protobuf.ByteString;
-import java.util.stream.Stream;
-import io.shardfence.protocol.wire.ShardCut;
-import io.shardfence.protocol.wire.PlanMerge;
-import java.nio.file.Path;
-import java.util.HashMap;
-import io.shardfence.api.admin.AdminException;
-import java.util.Comparator;
-import org.junit.jupiter.api.Test;
-import io.shardfence.protocol.Positions;
-import java.util.HashSet;
-import java.util.List;
-import io.shardfence.protocol.wire.MergeItem;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.Optional;
-import io.shardfence.protocol.wire.PreparedBackup;
-import io.shardfence.protocol.env.TokenBucket;
-import java.util.Random;
-import io.shardfence.protocol.wire.Row;
-import io.shardfence.protocol.wire.MergePlan;
-import io.shardfence.protocol.wire.BackupState;
-import io.shardfence.protocol.ChunkSpace;
-import io.shardfence.protocol.wire.BackupManifest;
-import io.shardfence.protocol.wire.MergeSpec;
-import java.util.Set;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Files;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.shardfence.api.admin.AdminException;
+import io.shardfence.protocol.ChunkSpace;
+import io.shardfence.protocol.Positions;
+import io.shardfence.protocol.RowChecksums;
+import io.shardfence.protocol.env.BackupWorkers.CutPage;
+import io.shardfence.protocol.env.BackupWorkers.CutSource;
+import io.shardfence.protocol.env.TokenBucket;
+import io.shardfence.protocol.wire.BackupManifest;
+import io.shardfence.protocol.wire.BackupState;
+import io.shardfence.protocol.wire.MergeItem;
+import io.shardfence.protocol.wire.MergePlan;
+import io.shardfence.protocol.wire.MergeSpec;
+import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.PlanMerge;
+import io.shardfence.protocol.wire.PrepareBackup;
+import io.shardfence.protocol.wire.PreparedBackup;
+import io.shardfence.protocol.wire.PruneSpec;
+import io.shardfence.protocol.wire.Row;
+import io.shardfence.protocol.wire.ShardCut;
+import io.shardfence.protocol.wire.VerifyItem;
+import io.shardfence.protocol.wire.VerifySpec;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the real steps of backups, merges and prunes on a model of a cluster with writes, deletes, moves and splits. */
 class LayerMergeTest {
@@ -83,14 +83,18 @@ class LayerMergeTest {
             changeRows(random.nextInt(60));
             ownersByChunk.set(random.nextInt(ownersByChunk.size()), random.nextInt(SHARD_COUNT));
             if (round % 30 == 10) {
-                List<Integer> owners = ownersByChunk.stream().flatMap(owner -> Stream.of(owner, owner)).toList();
+                List<Integer> owners = ownersByChunk.stream()
+                        .flatMap(owner -> Stream.of(owner, owner))
+                        .toList();
                 ownersByChunk.clear();
                 ownersByChunk.addAll(owners);
             }
             BackupManifest manifest = addBackup(false, random.nextInt(20 * SHARD_COUNT));
             assertThat(manifest.getLayersCount()).isBetween(2, 24);
 
-            String busyId = runningPlans.isEmpty() ? "" : runningPlans.get(runningPlans.size() - 1).getBackupId();
+            String busyId = runningPlans.isEmpty()
+                    ? ""
+                    : runningPlans.get(runningPlans.size() - 1).getBackupId();
             planMerge(false, busyId).ifPresent(runningPlans::add);
             if (!runningPlans.isEmpty() && random.nextInt(3) == 0) {
                 runMerge(runningPlans.remove(random.nextInt(runningPlans.size())));
@@ -102,7 +106,8 @@ class LayerMergeTest {
             }
         }
 
-        assertThat(directory.resolve(Catalog.getDataDirectory(first.getBackupId()))).doesNotExist();
+        assertThat(directory.resolve(Catalog.getDataDirectory(first.getBackupId())))
+                .doesNotExist();
     }
 
     @Test
@@ -151,7 +156,8 @@ class LayerMergeTest {
         catalog.pruneBackups(2, List.of());
         flipByte(listFiles("/full/rows-").get(0));
 
-        assertThatThrownBy(() -> catalog.pruneBackups(1, List.of())).hasMessageContaining("no backup to keep is intact");
+        assertThatThrownBy(() -> catalog.pruneBackups(1, List.of()))
+                .hasMessageContaining("no backup to keep is intact");
         assertExactRows(intactId);
     }
 
@@ -161,14 +167,19 @@ class LayerMergeTest {
         String successorId = addBackup(true).getBackupId();
         String newestId = addBackup(true).getBackupId();
         new BackupVerifier(repository, notice -> {})
-                .verifyItem(VerifyItem.newBuilder().setSpec(VerifySpec.newBuilder().setBackup(newestId).setOnlyNew(true)).setItemCount(1).build());
+                .verifyItem(VerifyItem.newBuilder()
+                        .setSpec(VerifySpec.newBuilder().setBackup(newestId).setOnlyNew(true))
+                        .setItemCount(1)
+                        .build());
         Pruner pruner = new Pruner(repository, catalog, true);
         PruneSpec spec = PruneSpec.newBuilder().setKeep(2).build();
         assertThat(pruner.planPrune(spec).getDeletedIdsList()).hasSize(1);
 
         for (String id : List.of(newestId, successorId)) {
             Files.delete(listFiles(id + "/shard-0/rows-").get(0));
-            assertThatThrownBy(() -> pruner.planPrune(spec)).hasMessageContaining(id).hasMessageContaining("is missing");
+            assertThatThrownBy(() -> pruner.planPrune(spec))
+                    .hasMessageContaining(id)
+                    .hasMessageContaining("is missing");
         }
     }
 
@@ -217,7 +228,8 @@ class LayerMergeTest {
     private void assertMergeFails(MergePlan plan, OutcomeStatus expectedStatus) {
         assertThatThrownBy(() -> runMerge(plan))
                 .isInstanceOfSatisfying(
-                        AdminException.class, e -> assertThat(e.getOutcome().getStatus()).isEqualTo(expectedStatus));
+                        AdminException.class,
+                        e -> assertThat(e.getOutcome().getStatus()).isEqualTo(expectedStatus));
     }
 
     private void changeRows(int changeCount) {
@@ -236,8 +248,11 @@ class LayerMergeTest {
 
     /** {@code fullShard} uploads all its rows, as after the loss of its delete records. */
     private BackupManifest addBackup(boolean full, int fullShard) throws IOException, InterruptedException {
-        PreparedBackup prepared = steps.prepareBackup(
-                PrepareBackup.newBuilder().setFull(full).setScheduled(true).setTimeUs(timeUs).build());
+        PreparedBackup prepared = steps.prepareBackup(PrepareBackup.newBuilder()
+                .setFull(full)
+                .setScheduled(true)
+                .setTimeUs(timeUs)
+                .build());
         for (int shard = 0; shard < SHARD_COUNT; shard++) {
             uploadShard(prepared.getBackupId(), shard, prepared.getBaseRowVersion() > 0 && shard != fullShard);
         }
@@ -257,15 +272,20 @@ class LayerMergeTest {
 
     private void uploadShard(String backupId, int shard, boolean incremental) throws IOException, InterruptedException {
         ChunkSpace space = new ChunkSpace(ownersByChunk.size());
-        ShardCut.Builder cut = ShardCut.newBuilder().setShard(shard).setRowVersion(1).setChunkCount(space.chunkCount());
+        ShardCut.Builder cut =
+                ShardCut.newBuilder().setShard(shard).setRowVersion(1).setChunkCount(space.chunkCount());
         IntStream.range(0, space.chunkCount())
                 .filter(chunk -> ownersByChunk.get(chunk) == shard)
                 .forEach(chunk -> cut.addChunks(ChunkSpace.createRange(chunk, chunk + 1)));
-        List<ByteString> keys = (incremental ? changedKeys : rows.keySet()).stream()
-                .filter(key -> ownersByChunk.get(space.getChunk(Positions.hashKey(key))) == shard)
-                .sorted(Comparator.comparing((ByteString key) -> Positions.hashKey(key), Long::compareUnsigned))
+        List<ByteString> keys = (incremental ? changedKeys : rows.keySet())
+                .stream()
+                        .filter(key -> ownersByChunk.get(space.getChunk(Positions.hashKey(key))) == shard)
+                        .sorted(Comparator.comparing((ByteString key) -> Positions.hashKey(key), Long::compareUnsigned))
+                        .toList();
+        List<Row> written = keys.stream()
+                .filter(rows::containsKey)
+                .map(key -> RowChecksums.createRow(key, rows.get(key)))
                 .toList();
-        List<Row> written = keys.stream().filter(rows::containsKey).map(key -> RowChecksums.createRow(key, rows.get(key))).toList();
         // A key that was deleted and written again has both a row and a delete record.
         List<Row> deleted = keys.stream()
                 .filter(key -> !rows.containsKey(key) || random.nextBoolean())
@@ -290,7 +310,8 @@ class LayerMergeTest {
     /** Runs one item twice, as after a failover. */
     private void runMerge(MergePlan plan) throws IOException, InterruptedException {
         for (int index : List.of(0, 1, 0)) {
-            merges.mergeItem(MergeItem.newBuilder().setPlan(plan).setIndex(index).build());
+            merges.mergeItem(
+                    MergeItem.newBuilder().setPlan(plan).setIndex(index).build());
         }
         merges.publishMerge(plan);
     }
@@ -298,13 +319,18 @@ class LayerMergeTest {
     private void assertExactRows(String backupId) throws IOException, InterruptedException {
         Map<ByteString, ByteString> actualRows = new HashMap<>();
         new BackupReader(repository, catalog.readManifest(backupId))
-                .readPositions(0, -1, (key, value) -> assertThat(actualRows.put(key, value)).isNull());
+                .readPositions(
+                        0,
+                        -1,
+                        (key, value) -> assertThat(actualRows.put(key, value)).isNull());
         assertThat(actualRows).isEqualTo(rowsByBackup.get(backupId));
     }
 
     private List<Path> listFiles(String namePart) throws IOException {
         try (Stream<Path> paths = Files.walk(directory)) {
-            return paths.filter(path -> path.toString().contains(namePart)).sorted().toList();
+            return paths.filter(path -> path.toString().contains(namePart))
+                    .sorted()
+                    .toList();
         }
     }
 

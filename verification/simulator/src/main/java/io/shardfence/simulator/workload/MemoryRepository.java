@@ -1,15 +1,10 @@
 package io.shardfence.simulator.workload;
 
-import io.shardfence.protocol.wire.MergeSummary;
-import io.shardfence.protocol.Protos;
-import io.shardfence.protocol.wire.PlanMerge;
-import java.util.NavigableSet;
-import io.shardfence.protocol.wire.MergePlan;
-
 import com.google.protobuf.ByteString;
 import io.shardfence.checker.BackupObservation;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.env.BackupWorkers;
 import io.shardfence.protocol.env.Scheduler;
 import io.shardfence.protocol.wire.AdminRequest;
@@ -20,8 +15,11 @@ import io.shardfence.protocol.wire.BackupSummary;
 import io.shardfence.protocol.wire.BeginRepositoryJobCommand;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.JobSubmission;
+import io.shardfence.protocol.wire.MergePlan;
+import io.shardfence.protocol.wire.MergeSummary;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.PlanMerge;
 import io.shardfence.protocol.wire.PrepareBackup;
 import io.shardfence.protocol.wire.PreparedBackup;
 import io.shardfence.protocol.wire.PruneSpec;
@@ -41,6 +39,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -64,7 +63,7 @@ public final class MemoryRepository extends MemoryUploads {
 
     private static final int MERGED_LAYER_COUNT = 4;
 
-private static final RepositoryLocation LOCATION = RepositoryLocation.newBuilder()
+    private static final RepositoryLocation LOCATION = RepositoryLocation.newBuilder()
             .setLocation("/memory")
             .setRepositoryId("memory")
             .build();
@@ -90,7 +89,7 @@ private static final RepositoryLocation LOCATION = RepositoryLocation.newBuilder
     private final NavigableSet<String> mergedIds = new TreeSet<>();
 
     private final Map<String, Long> mergeDelaysMsByBackup = new TreeMap<>();
-private int startedUploadCount;
+    private int startedUploadCount;
     private String expiredToken = "";
 
     private static final class Backup {
@@ -216,16 +215,22 @@ private int startedUploadCount;
     public Scheduler.Cancellable startTask(RepositoryTask task, BiConsumer<WorkProgress, TaskResult> listener) {
         checkSecrets(task.getRepository());
         AtomicBoolean cancelled = new AtomicBoolean();
-long extraDelayMs = mergeDelaysMsByBackup.getOrDefault(task.getMergeItem().getPlan().getBackupId(), 0L);
+        long extraDelayMs =
+                mergeDelaysMsByBackup.getOrDefault(task.getMergeItem().getPlan().getBackupId(), 0L);
         cluster.getScheduler()
-                .schedule(extraDelayMs + Draws.drawLogUniform(random, 1, Draws.drawChance(random, 0.05) ? 5_000 : 50), () -> {
-                    TaskResult.Builder result = TaskResult.newBuilder().setOutcome(Outcomes.createOk());
-                    runTask(task, task.getRepository().getMarker(), result);
-                    if (!cancelled.get()) {
-                        listener.accept(
-                                WorkProgress.newBuilder().setComplete(true).build(), result.build());
-                    }
-                });
+                .schedule(
+                        extraDelayMs + Draws.drawLogUniform(random, 1, Draws.drawChance(random, 0.05) ? 5_000 : 50),
+                        () -> {
+                            TaskResult.Builder result = TaskResult.newBuilder().setOutcome(Outcomes.createOk());
+                            runTask(task, task.getRepository().getMarker(), result);
+                            if (!cancelled.get()) {
+                                listener.accept(
+                                        WorkProgress.newBuilder()
+                                                .setComplete(true)
+                                                .build(),
+                                        result.build());
+                            }
+                        });
         return () -> cancelled.set(true);
     }
 
@@ -365,7 +370,8 @@ long extraDelayMs = mergeDelaysMsByBackup.getOrDefault(task.getMergeItem().getPl
         recordEffect(backup.job);
         return BackupSummary.newBuilder()
                 .setBackup(id)
-                .setTimeUs(backup.timeUs).setNeedsMerge(needsMerge(id, ""))
+                .setTimeUs(backup.timeUs)
+                .setNeedsMerge(needsMerge(id, ""))
                 .setIncremental(!backup.fullBackupId.equals(id))
                 .addAllUnconfirmedShards(backup.unconfirmedShards);
     }
@@ -393,7 +399,8 @@ long extraDelayMs = mergeDelaysMsByBackup.getOrDefault(task.getMergeItem().getPl
     private MergeSummary.Builder publishMerge(String job, MergePlan plan) {
         Set<Integer> items = mergedItemsByDirectory.getOrDefault(plan.getDirectory(), Set.of());
         if (items.size() != plan.getItemCount()) {
-            throw new Violation("MergedLayerIsWhole", "only items " + items + " are merged of " + Protos.formatMessage(plan));
+            throw new Violation(
+                    "MergedLayerIsWhole", "only items " + items + " are merged of " + Protos.formatMessage(plan));
         }
         mergedIds.add(plan.getBackupId());
         recordEffect(job);

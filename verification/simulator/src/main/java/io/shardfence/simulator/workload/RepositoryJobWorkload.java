@@ -27,7 +27,7 @@ public final class RepositoryJobWorkload {
         BACKUP_JOB_COMMITTED,
         VERIFY_JOB_COMMITTED,
         MERGE_JOB_COMMITTED,
-PRUNE_JOB_COMMITTED,
+        PRUNE_JOB_COMMITTED,
         REPOSITORY_JOB_ABORTED,
         REPOSITORY_JOB_ABORT_TOO_LATE
     }
@@ -64,7 +64,7 @@ PRUNE_JOB_COMMITTED,
         switch (random.nextInt(7)) {
             case 0 -> spec.getVerifyBuilder().setOnlyNew(random.nextBoolean());
             case 1 -> spec.getPruneBuilder().setKeep(1);
-case 2 -> spec.getMergeBuilder().setAll(true);
+            case 2 -> spec.getMergeBuilder().setAll(true);
             default ->
                 spec.getBackupBuilder()
                         .setHold("backup")
