@@ -1,5 +1,10 @@
 package io.shardfence.cli;
 
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -23,6 +28,42 @@ class PackageDependenciesTest {
                 .contains("Main", "ClusterState", "ShardState", "DataDirectory", "SeededRun");
 
         slices().matching("io.shardfence.(**)").should().beFreeOfCycles().check(CLASSES);
+    }
+
+    /** Each argument is a module's root package and its layers, from the lowest. Packages of one layer are independent. */
+    @ParameterizedTest
+    @CsvSource({
+        "raft, . < log < context < replication < recovery < snapshot election < host < volume",
+        "shard, state < context < copy scrub < load request < backup < query < node",
+        "storage.rocks, database < monitor overlay < view < write < snapshot reclaim < .",
+        "coordinator, state < monitor < context < space recovery volume < move < job repository < balance placement"
+                + " < query < leader < request < ."
+    })
+    void packagesDependOnlyOnLowerLayers(String root, String layers) {
+        String prefix = "io.shardfence." + root;
+        Map<String, Integer> layerByPackage = new HashMap<>();
+        List<String> layerList = List.of(layers.split(" < "));
+        for (int index = 0; index < layerList.size(); index++) {
+            for (String name : layerList.get(index).split(" ", -1)) {
+                layerByPackage.put(name.equals(".") ? prefix : prefix + "." + name, index);
+            }
+        }
+        List<JavaClass> classes = CLASSES.stream()
+                .filter(type -> (type.getPackageName() + ".").startsWith(prefix + "."))
+                .toList();
+        assertThat(classes.stream().map(JavaClass::getPackageName).distinct())
+                .as("the packages of %s, each of which needs a layer", root)
+                .containsExactlyInAnyOrderElementsOf(layerByPackage.keySet());
+
+        assertThat(classes.stream().flatMap(type -> type.getDirectDependenciesFromSelf().stream()))
+                .filteredOn(dependency -> {
+                    String origin = dependency.getOriginClass().getPackageName();
+                    String target = dependency.getTargetClass().getPackageName();
+                    return !target.equals(origin)
+                            && layerByPackage.getOrDefault(target, -1) >= layerByPackage.get(origin);
+                })
+                .as("the dependencies on the same or a higher layer")
+                .isEmpty();
     }
 
     @Test
