@@ -39,7 +39,7 @@ Figures are of 0.5.0, unless they name another version.
 | Backup | The first backup after an upgrade, a recreation or the loss of all coordinators cannot notice a mount that is missing on every machine. |
 | Scale | The leader's ticks, `status` and the balancer visit all shards: with 10,000 an idle coordinator takes 15% of a core, and a turn up to 353 ms. Its TLS handshakes have no limit. |
 | Repair | The planner does not know which links work, so a replica that is cut off from its leader can get a successor that is cut off too. |
-| Recovery | A group of three still [waits](../docs/internals/consensus.md) if a second replica crashes within 2 minutes of a silent death, or if one of three machines that each run a coordinator and a server stays off after all stopped. |
+| Recovery | A group of three still [waits](../docs/internals/recovery.md) if a second replica crashes within 2 minutes of a silent death, or if one of three machines that each run a coordinator and a server stays off after all stopped. |
 | Store | A long reader pins other ranges too if its changed rows do not fit twice. Opening a rebuilt replica scans metadata on the event loop. An ingestion waits for a compaction. Some aborts are followed by 300 MiB of compaction. |
 | Splits | Splitting 1.8 million chunks blocks the coordinator for 0.15 to 0.5 s. The mean chunk stays between 48 and 96 MiB. The reads that measure the halves go on under a hold. |
 | Backup | One write took 400 ms during `backup --output` at 400 shards; the cause is unknown. |

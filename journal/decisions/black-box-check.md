@@ -43,7 +43,7 @@ failing flush hung in 5 of 5 runs, with the stack above. That is now `Background
 |---|---|---|
 | ccd6b4f | 253951609 | Every scenario but `no-quorum` ran and passed, still without the paced streams. `overload` acknowledged 22,000 writes/s of a sustainable 25,000. |
 | 170b0a7 | 771203 | `full-disk` failed with the hang. The other seven passed. |
-| 155fd89 | 918447 | All eight passed. [Faults](../../docs/concepts/faults.md) has the figures. |
+| 155fd89 | 918447 | All eight passed. [Faults](../../journal/measurements/faults.md) has the figures. |
 | 143f86e | 308514715 | Only `short` ran, and passed. |
 
 With four scenarios on 8 cores the answers were right too, but a recovery took up to 28 s.
