@@ -1,5 +1,11 @@
 package io.shardfence.protocol;
 
+import java.io.IOException;
+import com.google.protobuf.Descriptors.EnumDescriptor;
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.WireFormat;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor.JavaType;
@@ -19,29 +25,22 @@ public final class UnknownFields {
 
     /** Returns a description of the first unknown field or enum value in {@code message} or in any nested message, or null. */
     public static @Nullable String findField(Message message) {
-        if (!message.getUnknownFields().isEmpty()) {
-            return "field "
-                    + message.getUnknownFields().asMap().keySet().iterator().next() + " of "
-                    + message.getDescriptorForType().getName();
-        }
-        for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
-            for (Object value : listValues(message, field, JavaType.ENUM)) {
-                int number = ((EnumValueDescriptor) value).getNumber();
-                if (field.getEnumType().findValueByNumber(number) == null) {
-                    return "value " + number + " of " + field.getEnumType().getName();
-                }
-            }
-            for (Object nested : listValues(message, field, JavaType.MESSAGE)) {
-                String description = findField((Message) nested);
-                if (description != null) {
-                    return description;
-                }
-            }
-        }
-        return null;
+        return findField(message.getDescriptorForType(), message.toByteString());
     }
 
-    /** As {@link #findField}, whose reflection would take a twentieth of a server's event loop. */
+    /**
+     * As {@link #findField(Message)}, for a serialized message of {@code type}. Protobuf's reflection would visit every absent field,
+     * and its first use for a type takes milliseconds.
+     */
+    public static @Nullable String findField(Descriptor type, ByteString bytes) {
+        try {
+            return findField(type, bytes.newCodedInput());
+        } catch (IOException e) {
+            throw new IllegalArgumentException("the bytes are no message of " + type.getName(), e);
+        }
+    }
+
+    /** As {@link #findField}, without serializing the operation. */
     public static boolean hasUnknownField(Operation operation) {
         return !operation.getUnknownFields().isEmpty() || operation.getKind() == OperationKind.UNRECOGNIZED;
     }
@@ -57,7 +56,7 @@ public final class UnknownFields {
         }
         Message.Builder builder = message.toBuilder().setUnknownFields(UnknownFieldSet.getDefaultInstance());
         for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
-            List<Message> nested = listValues(message, field, JavaType.MESSAGE).stream()
+            List<Message> nested = listNestedMessages(message, field).stream()
                     .map(each -> discardFields((Message) each))
                     .toList();
             if (!nested.isEmpty()) {
@@ -67,8 +66,47 @@ public final class UnknownFields {
         return (T) builder.build();
     }
 
-    private static List<?> listValues(Message message, FieldDescriptor field, JavaType type) {
-        if (field.getJavaType() != type) {
+    private static @Nullable String findField(Descriptor type, CodedInputStream input) throws IOException {
+        for (int tag; (tag = input.readTag()) != 0; ) {
+            FieldDescriptor field = type.findFieldByNumber(WireFormat.getTagFieldNumber(tag));
+            int wireType = WireFormat.getTagWireType(tag);
+            boolean isDelimited = wireType == WireFormat.WIRETYPE_LENGTH_DELIMITED;
+            if (field == null || !(wireType == field.getLiteType().getWireType() || (isDelimited && field.isPackable()))) {
+                return "field " + WireFormat.getTagFieldNumber(tag) + " of " + type.getName();
+            }
+            String description = null;
+            if (field.getJavaType() != JavaType.MESSAGE && field.getJavaType() != JavaType.ENUM) {
+                input.skipField(tag);
+            } else if (isDelimited) {
+                int outerLimit = input.pushLimit(input.readRawVarint32());
+                description = field.getJavaType() == JavaType.MESSAGE
+                        ? findField(field.getMessageType(), input)
+                        : findPackedValue(field.getEnumType(), input);
+                input.popLimit(outerLimit);
+            } else {
+                description = describeIfUnknown(field.getEnumType(), input.readEnum());
+            }
+            if (description != null) {
+                return description;
+            }
+        }
+        return null;
+    }
+
+    private static @Nullable String findPackedValue(EnumDescriptor type, CodedInputStream input) throws IOException {
+        String description = null;
+        while (description == null && !input.isAtEnd()) {
+            description = describeIfUnknown(type, input.readEnum());
+        }
+        return description;
+    }
+
+    private static @Nullable String describeIfUnknown(EnumDescriptor type, int number) {
+        return type.findValueByNumber(number) == null ? "value " + number + " of " + type.getName() : null;
+    }
+
+    private static List<?> listNestedMessages(Message message, FieldDescriptor field) {
+        if (field.getJavaType() != JavaType.MESSAGE) {
             return List.of();
         }
         if (field.isRepeated()) {

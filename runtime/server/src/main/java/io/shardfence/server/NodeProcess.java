@@ -1,5 +1,6 @@
 package io.shardfence.server;
 
+import io.shardfence.server.warmup.ServerWarmUp;
 import io.netty.channel.Channel;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.ConfigException;
@@ -195,6 +196,8 @@ public final class NodeProcess {
         new StartupReserve(directory.getPath()).createFile();
         if (node.role() == NodeEntry.Role.COORDINATOR) {
             CoordinatorWarmUp.startThread();
+        } else {
+            ServerWarmUp.startThread();
         }
         return new CompletableFuture<>();
     }

@@ -48,7 +48,7 @@ record StateImage(TreePMap<byte[], byte[]> entries, long byteCount) implements S
 
     RowDigest digestRows() {
         RowDigest digest = new RowDigest();
-        entries.forEach((key, value) -> digest.addRow(ByteBuffer.wrap(key), ByteBuffer.wrap(value)));
+        entries.forEach((key, value) -> digest.addRow(key, key.length, value, 0, value.length));
         return digest;
     }
 

@@ -6,6 +6,6 @@ import java.nio.ByteBuffer;
 public interface RowCheck {
     RowCheck NONE = (key, value) -> true;
 
-    /** Returns whether the row is intact. {@code value} holds it from 0 to its limit during the call, and must stay unchanged. */
+    /** Returns whether the row is intact. {@code value} holds it from 0 to its limit. Both are valid only during the call, and must stay unchanged. */
     boolean checkRow(byte[] key, ByteBuffer value);
 }

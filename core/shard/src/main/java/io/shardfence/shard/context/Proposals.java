@@ -25,15 +25,17 @@ public final class Proposals {
     public boolean proposeEntry(ShardEntry.Builder entry, Listener listener) {
         // OperationHandler has refused the writes that have unknown fields.
         ShardEntry known = entry.build();
-        if (!known.hasWrites() && UnknownFields.findField(known) != null) {
+        ByteString command = known.toByteString();
+        if (!known.hasWrites() && UnknownFields.findField(ShardEntry.getDescriptor(), command) != null) {
             known = UnknownFields.discardFields(known);
+            command = known.toByteString();
             if (UnknownFields.findField(known) != null) {
                 return false;
             }
         }
         Proposal proposal = new Proposal(known, listener);
         return replica.isLeader()
-                && replica.propose(proposal.entry().toByteString(), proposal)
+                && replica.propose(command, proposal)
                 && unapplied.add(proposal);
     }
 

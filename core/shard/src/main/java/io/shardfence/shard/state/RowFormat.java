@@ -188,7 +188,11 @@ public final class RowFormat {
     private static int computeChecksum(byte[] storeKey, int positionOffset, ByteBuffer stored, int valueLength) {
         CRC32C checksum = new CRC32C();
         checksum.update(storeKey, positionOffset, storeKey.length - positionOffset);
-        checksum.update(stored.slice(0, valueLength));
+        if (stored.hasArray()) {
+            checksum.update(stored.array(), stored.arrayOffset(), valueLength);
+        } else {
+            checksum.update(stored.slice(0, valueLength));
+        }
         return (int) checksum.getValue();
     }
 }

@@ -160,7 +160,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
 
     @Override
     public TableOutput openTableOutput() throws IOException {
-        return new RowTableOutput(database.exportOptions, tableFiles);
+        return new RowTableOutput(tableFiles);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.shardfence.storage.rocks.database;
 
+import io.shardfence.storage.sst.TableEncoder;
+import io.shardfence.storage.sst.BlockCompression;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.StoreSnapshot;
 import io.shardfence.storage.StorageException;
@@ -42,14 +44,12 @@ public final class StateDatabase {
 
     /** Level 0 is compacted at {@link StoreSizes#getBaseLevelBytes}, or at this many files of any size. */
     private static final int LEVEL0_FILE_COUNT = 10;
-    /** A negative level skips entropy coding, which is a third of the cost of exporting incompressible rows. */
-    private static final int ZSTD_LEVEL = -1;
 
     /** A file of the last level keeps a deleted value that a snapshot needed, so each is rewritten after this many periods. */
     private static final int LAST_LEVEL_ERASURE_PERIOD_COUNT = 3;
 
     private static final String PROTECTION_BYTES_PER_KEY = "4";
-    private static final int BLOCK_BYTES = 16 << 10;
+    private static final int BLOCK_BYTES = TableEncoder.DATA_BLOCK_BYTES;
     public static final int COMPACTION_THREAD_COUNT = 2;
     private static final int MAX_FILES_PER_COMPACTION = 5;
     private static final long RATE_REFILL_PERIOD_US = 10_000;
@@ -270,7 +270,7 @@ public final class StateDatabase {
         return options.setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
                 .setBottommostCompressionOptions(instance.registerResource(new CompressionOptions())
-                        .setLevel(ZSTD_LEVEL)
+                        .setLevel(BlockCompression.ZSTD_LEVEL)
                         .setEnabled(true));
     }
 

@@ -1,5 +1,6 @@
 package io.shardfence.storage.rocks.overlay;
 
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import io.shardfence.protocol.env.KeyRange;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -35,6 +36,7 @@ public final class RowCache {
     private static final int RECORD_ALIGNMENT_BYTES = 16;
     private static final int BYTES_PER_INDEX_ENTRY = 128;
     private static final int BUCKET_SIZE = 8;
+    private static final int ENTRIES_PER_INDEX_PAGE = 8 << 10;
     private static final int TAG_BITS = 12;
     private static final long TAG_MASK = (1 << TAG_BITS) - 1;
     private static final int STRIPE_COUNT = 1 << 14;
@@ -58,8 +60,11 @@ public final class RowCache {
     /** For the keys of each stripe, the change count after their last write. */
     private final long[] stripeChangeCounts = new long[STRIPE_COUNT];
 
-    /** Each entry is a record's position and a part of its key's hash, or 0. Empty until the first record. */
-    private volatile ByteBuffer index = ByteBuffer.allocate(0);
+    /**
+     * Each entry is a record's position and a part of its key's hash, or 0. A page is allocated with its first entry, because clearing
+     * the whole index would stall the event loop for 20 ms.
+     */
+    private final AtomicReferenceArray<@Nullable ByteBuffer> indexPages;
     /** The end of the ring when each range last changed. */
     private volatile RangeMap<Long> changedRanges = RangeMap.createConcurrent();
 
@@ -84,6 +89,7 @@ public final class RowCache {
         pages = new ByteBuffer[Math.toIntExact(Math.max(2, pageCount))];
         ringBytes = (long) pages.length * PAGE_BYTES;
         bucketCount = Math.toIntExact(ringBytes / BYTES_PER_INDEX_ENTRY / BUCKET_SIZE);
+        indexPages = new AtomicReferenceArray<>(bucketCount * BUCKET_SIZE / ENTRIES_PER_INDEX_PAGE + 1);
     }
 
     /** Returns {@link #MISS}, or the value, which is null for an absent key. */
@@ -123,9 +129,6 @@ public final class RowCache {
         long hash = hashFunction.hashBytes(key);
         if (Math.max(rangeChangeCount, stripeChangeCounts[getStripe(hash)]) > startCount || !fitsRecord(key, value)) {
             return;
-        }
-        if (index.capacity() == 0) {
-            index = ByteBuffer.allocateDirect(bucketCount * BUCKET_SIZE * Long.BYTES);
         }
         Hit hit = findRecord(key, hash);
         setEntry(hit != null ? hit.entryIndex() : findOldestEntry(hash), appendRecord(key, hash, value));
@@ -175,9 +178,6 @@ public final class RowCache {
     }
 
     private @Nullable Hit findRecord(byte[] key, long hash) {
-        if (index.capacity() == 0) {
-            return null;
-        }
         int firstIndex = getFirstEntryIndex(hash);
         for (int entryIndex = firstIndex; entryIndex < firstIndex + BUCKET_SIZE; entryIndex++) {
             long entry = getEntry(entryIndex);
@@ -268,11 +268,20 @@ public final class RowCache {
     }
 
     private long getEntry(int entryIndex) {
-        return (long) INDEX_ENTRIES.getAcquire(index, entryIndex * Long.BYTES);
+        ByteBuffer page = indexPages.get(entryIndex / ENTRIES_PER_INDEX_PAGE);
+        return page == null ? 0 : (long) INDEX_ENTRIES.getAcquire(page, entryIndex % ENTRIES_PER_INDEX_PAGE * Long.BYTES);
     }
 
     private void setEntry(int entryIndex, long entry) {
-        INDEX_ENTRIES.setRelease(index, entryIndex * Long.BYTES, entry);
+        ByteBuffer page = indexPages.get(entryIndex / ENTRIES_PER_INDEX_PAGE);
+        if (page == null) {
+            if (entry == 0) {
+                return;
+            }
+            page = ByteBuffer.allocateDirect(ENTRIES_PER_INDEX_PAGE * Long.BYTES);
+            indexPages.set(entryIndex / ENTRIES_PER_INDEX_PAGE, page);
+        }
+        INDEX_ENTRIES.setRelease(page, entryIndex % ENTRIES_PER_INDEX_PAGE * Long.BYTES, entry);
     }
 
     private int getFirstEntryIndex(long hash) {

@@ -11,18 +11,18 @@ import org.rocksdb.RocksDBException;
 
 /** Passes the rows of a long scan to a visitor. It charges the pacer for the blocks that its thread reads, and blocks to keep the rate. */
 final class BulkScan implements RowCursor.Visitor {
-    static final int BUFFER_BYTES = 64 << 10;
-    private static final ThreadLocal<ByteBuffer> VALUE_BUFFER =
-            ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(BUFFER_BYTES));
+    private static final int BUFFER_BYTES = 64 << 10;
 
-    private final ByteBuffer valueBuffer = VALUE_BUFFER.get();
+    /** RocksJava fills an array faster than a direct buffer, whose class it looks up twice in each call. */
+    private final ByteBuffer valueBuffer = ByteBuffer.allocate(BUFFER_BYTES);
+
     private final BulkScan.Visitor visitor;
     private final DiskTableFiles tableFiles;
     private final PerfContext threadCounters;
     private long unpacedRowByteCount;
     private long pacedTimeNs = System.nanoTime();
 
-    /** A value passes through a direct buffer, unless it is large. */
+    /** {@code value} has an array, and is valid only during the call. */
     interface Visitor {
         boolean visitRow(byte[] key, ByteBuffer value) throws RocksDBException;
     }

@@ -1,5 +1,7 @@
 package io.shardfence.storage.rocks.snapshot;
 
+import io.shardfence.storage.sst.BlockHandle;
+import io.shardfence.storage.sst.BlockDecoder;
 import com.google.protobuf.CodedInputStream;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.storage.rocks.database.TableEntries;
@@ -21,8 +23,6 @@ final class RangeTombstones {
     private static final int FORMAT_VERSION_OFFSET = 41;
     private static final List<Integer> FORMAT_VERSIONS = List.of(6, 7);
     private static final int BLOCK_TRAILER_BYTES = 5;
-    /** The upper bits of a block's last word are flags. */
-    private static final int RESTART_COUNT_MASK = (1 << 28) - 1;
 
     private RangeTombstones() {}
 
@@ -39,13 +39,16 @@ final class RangeTombstones {
                 throw new IOException(path + " has the table format " + footer.getInt(FORMAT_VERSION_OFFSET));
             }
             int metaindexBytes = footer.getInt(METAINDEX_SIZE_OFFSET);
-            for (Entry block : readBlock(file, footerOffset - BLOCK_TRAILER_BYTES - metaindexBytes, metaindexBytes)) {
-                if (Arrays.equals(block.key(), BLOCK_NAME)) {
-                    CodedInputStream handle = CodedInputStream.newInstance(block.value());
-                    for (Entry tombstone : readBlock(file, handle.readRawVarint64(), handle.readRawVarint32())) {
-                        byte[] startKey =
-                                Arrays.copyOf(tombstone.key(), tombstone.key().length - TableEntries.TRAILER_BYTES);
-                        ranges.add(new KeyRange(startKey, tombstone.value()));
+            BlockDecoder metaindex =
+                    openBlock(file, footerOffset - BLOCK_TRAILER_BYTES - metaindexBytes, metaindexBytes);
+            while (metaindex.advance()) {
+                if (Arrays.equals(metaindex.copyKey(), BLOCK_NAME)) {
+                    BlockHandle handle = metaindex.decodeHandle();
+                    BlockDecoder tombstones = openBlock(file, handle.offset(), handle.byteCount());
+                    while (tombstones.advance()) {
+                        byte[] key = tombstones.copyKey();
+                        ranges.add(new KeyRange(
+                                Arrays.copyOf(key, key.length - TableEntries.TRAILER_BYTES), tombstones.copyValue()));
                     }
                 }
             }
@@ -56,24 +59,8 @@ final class RangeTombstones {
         return ranges;
     }
 
-    /** Each entry shares a prefix with the previous key. The offsets of the restart points and their count end the block. */
-    private static List<Entry> readBlock(RandomAccessFile file, long offset, int byteCount) throws IOException {
-        byte[] block = readBytes(file, offset, byteCount);
-        int restartCount = wrapBytes(block).getInt(byteCount - Integer.BYTES) & RESTART_COUNT_MASK;
-        CodedInputStream input = CodedInputStream.newInstance(block, 0, byteCount - Integer.BYTES * (restartCount + 1));
-        List<Entry> entries = new ArrayList<>();
-        byte[] key = {};
-        while (!input.isAtEnd()) {
-            int sharedBytes = input.readRawVarint32();
-            int suffixBytes = input.readRawVarint32();
-            int valueBytes = input.readRawVarint32();
-            key = ByteBuffer.allocate(sharedBytes + suffixBytes)
-                    .put(key, 0, sharedBytes)
-                    .put(input.readRawBytes(suffixBytes))
-                    .array();
-            entries.add(new Entry(key, input.readRawBytes(valueBytes)));
-        }
-        return entries;
+    private static BlockDecoder openBlock(RandomAccessFile file, long offset, int byteCount) throws IOException {
+        return new BlockDecoder().openBlock(ByteBuffer.wrap(readBytes(file, offset, byteCount)));
     }
 
     private static byte[] readBytes(RandomAccessFile file, long offset, int byteCount) throws IOException {
@@ -87,6 +74,4 @@ final class RangeTombstones {
         return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
     }
 
-    @SuppressWarnings("ArrayRecordComponent")
-    private record Entry(byte[] key, byte[] value) {}
 }

@@ -195,10 +195,7 @@ public final class RocksSnapshot implements StoreSnapshot {
     /** The result has no file. */
     private TableExport scanTable(TableRequest request, TableScan.Sink sink) throws RocksDBException {
         TableScan scan = new TableScan(
-                key -> StoreSnapshot.replacePrefix(key, request.strippedByteCount(), request.newPrefix()),
-                request.maxBytes(),
-                request.check(),
-                sink);
+                request.strippedByteCount(), request.newPrefix(), request.maxBytes(), request.check(), sink);
         byte[] nextKey = runBulkScan(request.ranges(), 0, scan);
         return scan.hasRejectedRow()
                 ? TableExport.FAILED
@@ -206,7 +203,7 @@ public final class RocksSnapshot implements StoreSnapshot {
     }
 
     private Export writeTable(TableRequest request) throws RocksDBException {
-        try (TableWriter writer = new TableWriter(context.database().exportOptions)) {
+        try (TableWriter writer = new TableWriter()) {
             TableExport scanned = scanTable(request, writer::addRow);
             TableExport result = scanned.failed() ? scanned : writer.finish(scanned.rowByteCount(), scanned.nextKey());
             return new Export(result, result.table() == null ? null : FileChannel.open(writer.file.getPath()));

@@ -117,7 +117,7 @@ final class StoreFileExport {
         long pacedByteCount = 0;
         long pacedTimeNs = System.nanoTime();
         byte[] lastKey = null;
-        try (TableWriter writer = new TableWriter(context.database().exportOptions)) {
+        try (TableWriter writer = new TableWriter()) {
             for (Source source;
                     (source = queue.poll()) != null
                             && range.contains(source.entries().getKey()); ) {

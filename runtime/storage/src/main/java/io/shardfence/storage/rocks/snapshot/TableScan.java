@@ -1,5 +1,7 @@
 package io.shardfence.storage.rocks.snapshot;
 
+import java.io.UncheckedIOException;
+import java.io.IOException;
 import io.shardfence.protocol.env.RowCheck;
 import io.shardfence.protocol.env.StoreSnapshot;
 import java.nio.ByteBuffer;
@@ -9,30 +11,35 @@ import org.rocksdb.RocksDBException;
 
 /** Checks the rows of one table file, and decides where it ends. */
 final class TableScan implements BulkScan.Visitor {
-    private final UnaryOperator<byte[]> keyMapper;
+    private final int strippedByteCount;
+    private final byte[] newPrefix;
     private final long maxBytes;
     private final RowCheck check;
     private final Sink sink;
-    private byte @Nullable [] lastKey;
+    /** They alternate, and are reused while the keys have one length, so that a row leaves less garbage. */
+    private byte[] lastKey = {};
+
+    private byte[] spareKey = {};
     private boolean rejected;
     private long rowByteCount;
 
-    /** Takes the rows that have passed the check. */
+    /** Takes the rows that have passed the check. Both arguments are valid only during the call. */
     interface Sink {
-        void addRow(byte[] key, ByteBuffer value) throws RocksDBException;
+        void addRow(byte[] key, ByteBuffer value) throws IOException;
     }
 
-    TableScan(UnaryOperator<byte[]> keyMapper, long maxBytes, RowCheck check, Sink sink) {
-        this.keyMapper = keyMapper;
+    TableScan(int strippedByteCount, byte[] newPrefix, long maxBytes, RowCheck check, Sink sink) {
+        this.strippedByteCount = strippedByteCount;
+        this.newPrefix = newPrefix;
         this.maxBytes = maxBytes;
         this.check = check;
         this.sink = sink;
     }
 
     @Override
-    public boolean visitRow(byte[] storeKey, ByteBuffer value) throws RocksDBException {
-        byte[] key = keyMapper.apply(storeKey);
-        if (lastKey != null && StoreSnapshot.isExportComplete(rowByteCount, maxBytes, lastKey, key)) {
+    public boolean visitRow(byte[] storeKey, ByteBuffer value) {
+        byte[] key = replacePrefix(storeKey);
+        if (rowByteCount > 0 && StoreSnapshot.isExportComplete(rowByteCount, maxBytes, lastKey, key)) {
             return false;
         }
         rejected = !check.checkRow(key, value);
@@ -40,7 +47,12 @@ final class TableScan implements BulkScan.Visitor {
             return false;
         }
         rowByteCount += key.length + value.limit();
-        sink.addRow(key, value);
+        try {
+            sink.addRow(key, value);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        spareKey = lastKey;
         lastKey = key;
         return true;
     }
@@ -51,5 +63,14 @@ final class TableScan implements BulkScan.Visitor {
 
     long getRowByteCount() {
         return rowByteCount;
+    }
+
+    private byte[] replacePrefix(byte[] storeKey) {
+        int suffixLength = storeKey.length - strippedByteCount;
+        if (spareKey.length != newPrefix.length + suffixLength) {
+            return StoreSnapshot.replacePrefix(storeKey, strippedByteCount, newPrefix);
+        }
+        System.arraycopy(storeKey, strippedByteCount, spareKey, newPrefix.length, suffixLength);
+        return spareKey;
     }
 }

@@ -17,6 +17,9 @@ import org.rocksdb.Slice;
 public final class RowCursor implements AutoCloseable {
     private static final KeyRange USER_KEYS = new KeyRange(new byte[] {0}, PreservedRows.FIRST_RESERVED_KEY);
 
+    private static final int KEY_BUFFER_BYTES = 256;
+
+    private final byte[] keyBuffer = new byte[KEY_BUFFER_BYTES];
     private final SortedOverlay overlay;
     private final boolean reverse;
     private final Slice upperBound;
@@ -104,7 +107,7 @@ public final class RowCursor implements AutoCloseable {
         return overlayValue != null ? overlayValue : iterator.value();
     }
 
-    /** Returns the value's length. If it fits, the direct {@code buffer} holds it from position 0 to its limit. */
+    /** Returns the value's length. If it fits, {@code buffer} holds it from position 0 to its limit. */
     public int copyValue(ByteBuffer buffer) {
         if (overlayValue == null) {
             return iterator.value(buffer.clear());
@@ -124,6 +127,12 @@ public final class RowCursor implements AutoCloseable {
         if (lowerBound != null) {
             lowerBound.close();
         }
+    }
+
+    /** Java allocates an array faster than native code does. */
+    private byte[] copyKey() {
+        int keyLength = iterator.key(keyBuffer);
+        return keyLength <= keyBuffer.length ? Arrays.copyOf(keyBuffer, keyLength) : iterator.key();
     }
 
     private int compareKeys(byte[] key, byte[] otherKey) {
@@ -167,7 +176,7 @@ public final class RowCursor implements AutoCloseable {
             nextDatabaseKey = null;
         }
         while (nextDatabaseKey == null && iterator.isValid()) {
-            byte[] key = iterator.key();
+            byte[] key = copyKey();
             KeyRange deletedRange = overlay.findDeletedRange(key);
             if (deletedRange == null) {
                 nextDatabaseKey = key;
