@@ -1,6 +1,9 @@
 """Samples what the nodes' threads and their disk do during a job."""
 
+import json
 import os
+import subprocess
+import sys
 import threading
 import time
 from collections import Counter
@@ -21,7 +24,7 @@ class Activity:
     threads: dict[str, dict[str, float]] = field(default_factory=dict)
     """By thread name, the mean number of threads that are `running` or runnable, and that wait for the `disk`."""
     disk: dict[str, float] = field(default_factory=dict)
-    """Of the whole device, whoever uses it. It is empty for a file system without a device."""
+    """Of the whole device, whoever uses it. A file system without a device has only the durations of syncs."""
 
 
 def count_thread_states(pids: Iterable[int]) -> Counter[tuple[str, str]]:
@@ -71,12 +74,15 @@ def sample_activity(pids: list[int], directory: Path) -> Iterator[Activity]:
     sampler = threading.Thread(target=take_samples, daemon=True)
     start_s = time.monotonic()
     disk_before = read_disk_statistics(directory)
-    sampler.start()
-    try:
-        yield activity
-    finally:
-        ended.set()
-        sampler.join()
-    activity.disk = describe_disk(disk_before, read_disk_statistics(directory), time.monotonic() - start_s)
+    probe_command = [sys.executable, "-S", str(Path(__file__).with_name("sync_probe.py")), str(directory)]
+    with subprocess.Popen(probe_command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as probe:
+        sampler.start()
+        try:
+            yield activity
+        finally:
+            ended.set()
+            sampler.join()
+        activity.disk = describe_disk(disk_before, read_disk_statistics(directory), time.monotonic() - start_s)
+        activity.disk |= json.loads(probe.communicate()[0])
     for (name, state), count in sum(samples, Counter()).most_common():
         activity.threads.setdefault(name, {})[state] = count / len(samples)

@@ -36,6 +36,11 @@ def read_cpu_seconds(directory: Path) -> float:
     return (int(fields[11]) + int(fields[12])) / CLOCK_TICKS_PER_S
 
 
+def read_command_cpu_seconds() -> float:
+    children = resource.getrusage(resource.RUSAGE_CHILDREN)
+    return children.ru_utime + children.ru_stime
+
+
 def read_io(directory: Path) -> Counter[str]:
     return Counter({name: int(value) for name, value in re.findall(r"(\w+): (\d+)", (directory / "io").read_text())})
 
@@ -54,11 +59,10 @@ def read_counters(pids: Iterable[int]) -> Counters:
                 cpu_s_by_thread[thread, name] = read_cpu_seconds(thread)
                 if name.startswith(LOG_THREAD_PREFIX):
                     log_io += read_io(thread)
-    children = resource.getrusage(resource.RUSAGE_CHILDREN)
     return Counters(
         time.time(),
         node_cpu_s,
-        children.ru_utime + children.ru_stime,
+        read_command_cpu_seconds(),
         process_io["read_bytes"] - log_io["read_bytes"],
         process_io["write_bytes"] - log_io["write_bytes"],
         log_io["write_bytes"],

@@ -11,7 +11,7 @@ from itertools import groupby
 from blackbox.record import Json
 from jobs.activity import Activity, sample_activity
 from jobs.cluster import Cluster
-from jobs.counters import Counters, find_busiest_threads, read_counters
+from jobs.counters import Counters, find_busiest_threads, read_command_cpu_seconds, read_counters
 
 MIB = 1 << 20
 GIB = 1 << 30
@@ -102,9 +102,10 @@ class Meter:
         """`run_job` returns the logical bytes that it processed. The costs include the compactions after it."""
         before = self.read_counters()
         start_unix_s = time.time()
-        with sample_activity(list(self.cluster.pids.values()), self.cluster.file.path) as activity:
+        with sample_activity(list(self.cluster.pids.values()), self.cluster.file.path.parent) as activity:
             logical_bytes = run_job()
             duration_s = time.time() - start_unix_s
+            command_cpu_s = read_command_cpu_seconds() - before.command_cpu_s
         if min_compaction_wait_s:
             self.wait_for_compactions(min_compaction_wait_s)
         after = self.read_counters()
@@ -114,7 +115,7 @@ class Meter:
             "s": duration_s,
             "MiB/s": logical_bytes / MIB / duration_s,
             "cpu/GiB": node_cpu_s * GIB / logical_bytes,
-            "cli/GiB": (after.command_cpu_s - before.command_cpu_s) * GIB / logical_bytes,
+            "cli/GiB": command_cpu_s * GIB / logical_bytes,
             "read/B": (after.read_bytes - before.read_bytes) / logical_bytes,
             "write/B": (after.written_bytes - before.written_bytes) / logical_bytes,
             "log/B": (after.log_written_bytes - before.log_written_bytes) / logical_bytes,
