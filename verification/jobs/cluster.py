@@ -72,6 +72,8 @@ class Cluster:
         return self.build.run_command(*arguments, "--cluster", self.file.path)
 
     def get_json(self, path: str) -> Json:
+        if ended_names := [name for name, pid in self.pids.items() if not Path(f"/proc/{pid}").exists()]:
+            raise RuntimeError(f"the processes of {ended_names} have ended")
         code, reply = self.http.send_request(self.file.get_nodes("coordinator")[0], path, timeout_s=30)
         if code != 200 or reply is None:
             raise RuntimeError(f"GET {path} returned {code}: {reply}")
