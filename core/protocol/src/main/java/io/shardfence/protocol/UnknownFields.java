@@ -1,18 +1,17 @@
 package io.shardfence.protocol;
 
-import java.io.IOException;
-import com.google.protobuf.Descriptors.EnumDescriptor;
-import com.google.protobuf.Descriptors.Descriptor;
-import com.google.protobuf.WireFormat;
-import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.Descriptors.EnumValueDescriptor;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.EnumDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor.JavaType;
 import com.google.protobuf.Message;
 import com.google.protobuf.UnknownFieldSet;
+import com.google.protobuf.WireFormat;
 import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.OperationKind;
+import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -71,7 +70,8 @@ public final class UnknownFields {
             FieldDescriptor field = type.findFieldByNumber(WireFormat.getTagFieldNumber(tag));
             int wireType = WireFormat.getTagWireType(tag);
             boolean isDelimited = wireType == WireFormat.WIRETYPE_LENGTH_DELIMITED;
-            if (field == null || !(wireType == field.getLiteType().getWireType() || (isDelimited && field.isPackable()))) {
+            if (field == null
+                    || !(wireType == field.getLiteType().getWireType() || (isDelimited && field.isPackable()))) {
                 return "field " + WireFormat.getTagFieldNumber(tag) + " of " + type.getName();
             }
             String description = null;

@@ -1,6 +1,5 @@
 package io.shardfence.server;
 
-import io.shardfence.server.warmup.ServerWarmUp;
 import io.netty.channel.Channel;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.ConfigException;
@@ -32,6 +31,7 @@ import io.shardfence.server.node.NodeContext;
 import io.shardfence.server.resp.RespServer;
 import io.shardfence.server.warmup.CoordinatorWarmUp;
 import io.shardfence.server.warmup.HandshakeWarmUp;
+import io.shardfence.server.warmup.ServerWarmUp;
 import io.shardfence.shard.node.ServerNode;
 import io.shardfence.shard.state.ShardRules;
 import io.shardfence.storage.StorageException;

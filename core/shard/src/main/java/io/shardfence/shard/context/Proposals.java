@@ -34,9 +34,7 @@ public final class Proposals {
             }
         }
         Proposal proposal = new Proposal(known, listener);
-        return replica.isLeader()
-                && replica.propose(command, proposal)
-                && unapplied.add(proposal);
+        return replica.isLeader() && replica.propose(command, proposal) && unapplied.add(proposal);
     }
 
     /** Returns the entry that {@code context} stands for, or else decodes {@code command}. */

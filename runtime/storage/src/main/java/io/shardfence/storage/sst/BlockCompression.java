@@ -25,8 +25,8 @@ public final class BlockCompression implements AutoCloseable {
     private static final int CHECKSUM_MASK_ROTATION = 15;
 
     /** They hold nothing between two calls. */
-    private static final ThreadLocal<ByteBuffer[]> DIRECT_BUFFERS =
-            ThreadLocal.withInitial(() -> new ByteBuffer[] {ByteBuffer.allocateDirect(0), ByteBuffer.allocateDirect(0)});
+    private static final ThreadLocal<ByteBuffer[]> DIRECT_BUFFERS = ThreadLocal.withInitial(
+            () -> new ByteBuffer[] {ByteBuffer.allocateDirect(0), ByteBuffer.allocateDirect(0)});
 
     private final ZstdCompressCtx compressor = new ZstdCompressCtx().setLevel(ZSTD_LEVEL);
     private final ZstdDecompressCtx decompressor = new ZstdDecompressCtx();
@@ -51,7 +51,8 @@ public final class BlockCompression implements AutoCloseable {
         } else {
             stored.clear().put(block).put(TableFormat.NO_COMPRESSION);
         }
-        return stored.putInt(computeChecksum(stored.slice(0, stored.position()))).flip();
+        return stored.putInt(computeChecksum(stored.slice(0, stored.position())))
+                .flip();
     }
 
     /** Returns the block of {@code stored}, which includes the trailer. It reuses the array of {@code target} if that is large enough. */
@@ -61,12 +62,11 @@ public final class BlockCompression implements AutoCloseable {
                 != computeChecksum(stored.slice(0, byteCount + 1))) {
             throw new MalformedTableException("a block of " + byteCount + " bytes does not match its checksum");
         }
-        ByteBuffer block =
-                switch (stored.get(byteCount)) {
-                    case TableFormat.NO_COMPRESSION -> stored.limit(byteCount);
-                    case TableFormat.ZSTD_COMPRESSION -> decompressBlock(stored.limit(byteCount));
-                    default -> throw new MalformedTableException("a block has compression " + stored.get(byteCount));
-                };
+        ByteBuffer block = switch (stored.get(byteCount)) {
+            case TableFormat.NO_COMPRESSION -> stored.limit(byteCount);
+            case TableFormat.ZSTD_COMPRESSION -> decompressBlock(stored.limit(byteCount));
+            default -> throw new MalformedTableException("a block has compression " + stored.get(byteCount));
+        };
         ByteBuffer result = target.capacity() >= block.limit() ? target : ByteBuffer.allocate(2 * block.limit());
         return result.clear().put(block).flip();
     }

@@ -24,5 +24,4 @@ public record BlockHandle(long offset, int byteCount) {
         output.writeUInt32NoTag(byteCount);
         return bytes;
     }
-
 }

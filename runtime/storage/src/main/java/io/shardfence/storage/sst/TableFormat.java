@@ -1,8 +1,9 @@
 package io.shardfence.storage.sst;
 
-import java.nio.ByteOrder;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
 /** The constants of RocksDB's block-based table format that the encoder and the decoder share. */
 final class TableFormat {
     static final long MAGIC = 0x88e241b785f4cff7L;

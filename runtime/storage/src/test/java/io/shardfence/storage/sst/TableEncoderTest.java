@@ -9,10 +9,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shardfence.protocol.RowDigest;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -63,7 +63,8 @@ class TableEncoderTest {
 
         try (Options options = new Options().setCreateIfMissing(true);
                 IngestExternalFileOptions ingestion = new IngestExternalFileOptions();
-                RocksDB database = RocksDB.open(options, directory.resolve("store").toString())) {
+                RocksDB database =
+                        RocksDB.open(options, directory.resolve("store").toString())) {
             for (byte[] key : entries.keySet()) {
                 database.put(key, new byte[] {1, 2, 3});
             }
@@ -108,7 +109,9 @@ class TableEncoderTest {
         try (FileChannel channel = FileChannel.open(path, READ, WRITE)) {
             for (int offset = 0; offset < channel.size(); offset++) {
                 flipBit(channel, offset);
-                assertThat(isVerified(entries, properties)).as("offset %d", offset).isFalse();
+                assertThat(isVerified(entries, properties))
+                        .as("offset %d", offset)
+                        .isFalse();
                 flipBit(channel, offset);
             }
         }

@@ -1,10 +1,10 @@
 package io.shardfence.storage.rocks.database;
 
-import io.shardfence.storage.sst.TableEncoder;
-import io.shardfence.storage.sst.BlockCompression;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.StoreSnapshot;
 import io.shardfence.storage.StorageException;
+import io.shardfence.storage.sst.BlockCompression;
+import io.shardfence.storage.sst.TableEncoder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

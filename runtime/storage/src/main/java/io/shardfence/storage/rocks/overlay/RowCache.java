@@ -1,12 +1,12 @@
 package io.shardfence.storage.rocks.overlay;
 
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import io.shardfence.protocol.env.KeyRange;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.zip.CRC32C;
 import net.openhft.hashing.LongHashFunction;
 import org.jspecify.annotations.Nullable;
@@ -269,7 +269,9 @@ public final class RowCache {
 
     private long getEntry(int entryIndex) {
         ByteBuffer page = indexPages.get(entryIndex / ENTRIES_PER_INDEX_PAGE);
-        return page == null ? 0 : (long) INDEX_ENTRIES.getAcquire(page, entryIndex % ENTRIES_PER_INDEX_PAGE * Long.BYTES);
+        return page == null
+                ? 0
+                : (long) INDEX_ENTRIES.getAcquire(page, entryIndex % ENTRIES_PER_INDEX_PAGE * Long.BYTES);
     }
 
     private void setEntry(int entryIndex, long entry) {

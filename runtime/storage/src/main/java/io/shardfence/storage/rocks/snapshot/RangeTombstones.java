@@ -1,10 +1,9 @@
 package io.shardfence.storage.rocks.snapshot;
 
-import io.shardfence.storage.sst.BlockHandle;
-import io.shardfence.storage.sst.BlockDecoder;
-import com.google.protobuf.CodedInputStream;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.storage.rocks.database.TableEntries;
+import io.shardfence.storage.sst.BlockDecoder;
+import io.shardfence.storage.sst.BlockHandle;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -73,5 +72,4 @@ final class RangeTombstones {
     private static ByteBuffer wrapBytes(byte[] bytes) {
         return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
     }
-
 }

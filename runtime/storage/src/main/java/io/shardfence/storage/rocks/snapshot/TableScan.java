@@ -1,13 +1,10 @@
 package io.shardfence.storage.rocks.snapshot;
 
-import java.io.UncheckedIOException;
-import java.io.IOException;
 import io.shardfence.protocol.env.RowCheck;
 import io.shardfence.protocol.env.StoreSnapshot;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
-import org.rocksdb.RocksDBException;
 
 /** Checks the rows of one table file, and decides where it ends. */
 final class TableScan implements BulkScan.Visitor {
