@@ -22,7 +22,10 @@ import java.util.TreeMap;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The services and counters that all groups of a process share. */
+/**
+ * The services and counters that all groups of a process share. Only the logic thread uses it. {@code RaftHost} owns
+ * the replicas, and {@link #groups} is a view of them.
+ */
 public final class HostContext implements LogHost {
     public static final int TICKS_PER_HEARTBEAT = 2;
 
@@ -65,11 +68,11 @@ public final class HostContext implements LogHost {
     public long appendedBytes;
     public long electionCount;
     public boolean shuttingDown;
-    /** The present store has damage that no rebuild removes, or damaged stores are kept beside it. */
+    /** Whether the present store has damage that no rebuild removes, or damaged stores are kept beside it. */
     public boolean storeDamaged;
 
     public @Nullable KeptStores keptStores;
-    /** No message is sent or received any more. */
+    /** Whether this process has ended its Raft traffic, so that it sends and accepts no more messages. */
     public boolean sealed;
 
     private boolean outOfSpace;
@@ -139,7 +142,10 @@ public final class HostContext implements LogHost {
         return syncer.isDiskHung() || reads.isHung();
     }
 
-    /** Unlike {@link #isDiskHung} it bars no election, because slow compaction can delay the flushes of all replicas. */
+    /**
+     * Returns whether the disk or a flush of the state store hangs. Unlike {@link #isDiskHung}, this must not bar a
+     * replica from an election, because slow compaction can delay the flushes of all replicas at once.
+     */
     public boolean isDiskOrFlushHung() {
         return isDiskHung() || flusher.isHung();
     }

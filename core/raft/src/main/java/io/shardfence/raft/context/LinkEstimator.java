@@ -9,7 +9,7 @@ final class LinkEstimator {
     /** A TCP retransmission delays a stream by up to about this many round trips. */
     private static final int RETRANSMISSION_ROUND_TRIPS = 3;
 
-    /** The minimum, because a pause at either end inflates single samples. Stored negated. */
+    /** The recent minimum of the round trip, stored negated. A pause at either end inflates single samples. */
     private final WindowMaximum negatedRoundTripMs = new WindowMaximum(ROUND_TRIP_WINDOW_MS);
 
     private final WindowMaximum gapMs = new WindowMaximum(GAP_WINDOW_MS);
@@ -22,9 +22,8 @@ final class LinkEstimator {
     }
 
     void recordGap(long nowMs, long sampleMs, long baseTimeoutMs) {
-        // A longer gap was a real failure. This bound must not depend on earlier gaps, or repeated failures would raise
-        // it
-        // until none is detected.
+        // A longer gap was a real failure. This bound must not depend on earlier gaps, or repeated failures would
+        // raise it until none is detected.
         if (sampleMs <= baseTimeoutMs + getRetransmissionTimeoutMs(baseTimeoutMs)) {
             gapMs.add(nowMs, sampleMs);
         }

@@ -10,7 +10,10 @@ public final class LogSyncer {
     public static final long DISK_HANG_TIMEOUT_MS = 2_000;
     private static final long MAX_IDLE_MS = 10_000;
 
-    /** A smaller group cannot recover from a replica that has silently lost its last commit. */
+    /**
+     * From this many voters, one sync suffices for a commit. A smaller group gets two, because it cannot recover from a
+     * replica that has silently lost its last commit.
+     */
     private static final int MIN_SINGLE_SYNC_VOTER_COUNT = 3;
 
     private final HostContext host;

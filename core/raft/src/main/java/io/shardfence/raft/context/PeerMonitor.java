@@ -15,14 +15,20 @@ public final class PeerMonitor {
 
     /** Until this uptime a process may still replay its log and compile its code, and so would lead slowly. */
     private static final long WARM_UP_MS = 30_000;
-    /** Larger than the age of a heartbeat, so that two processes never both find the other warmer. */
+    /**
+     * The least difference of uptimes that counts. It exceeds the age of a heartbeat, so that two processes never both
+     * find the other's uptime longer.
+     */
     private static final long MIN_UPTIME_DIFFERENCE_MS = 1_000;
 
     /** A machine without the process refuses each heartbeat's connection. A lost connection fails far less often. */
     private static final int MAX_HEARTBEATS_PER_REFUSAL = 4;
 
     private static final long DEAD_AFTER_REFUSING_MS = 1_000;
-    /** Long, because a peer that was only paused or cut off would have to recover. See journal/decisions/restart-beside-dead-voter.md. */
+    /**
+     * A peer that is silent for this long is presumed dead. It is long, because a peer that was only paused or cut off
+     * would then have to recover. See journal/decisions/restart-beside-dead-voter.md.
+     */
     public static final long DEAD_AFTER_SILENCE_MS = 120_000;
 
     private final HostContext host;

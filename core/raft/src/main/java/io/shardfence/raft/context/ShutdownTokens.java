@@ -24,7 +24,7 @@ public final class ShutdownTokens {
     private final Set<Long> queriedTokens = new TreeSet<>();
 
     private final Set<Long> usedTokens = new TreeSet<>();
-    /** 0 if the tokens of any history count. */
+    /** The history whose tokens can be granted, or 0 if those of any history can. */
     private long requiredHistoryId;
 
     public ShutdownTokens(RandomGenerator random) {

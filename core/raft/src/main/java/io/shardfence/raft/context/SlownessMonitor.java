@@ -15,11 +15,14 @@ import org.slf4j.LoggerFactory;
 public final class SlownessMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(SlownessMonitor.class);
     private static final long INTERVAL_MS = 1_000;
-    /** TCP replaces a lost probe when the next one arrives, so this is below the interval between probes. */
+    /**
+     * The least latency that counts as slow. It is below the interval between probes, because TCP retransmits a lost
+     * probe when the next one arrives.
+     */
     private static final long MIN_LATENCY_MS = 30;
 
     private static final int PEER_LATENCY_FACTOR = 3;
-    /** With one peer, either end of the link may be the cause. */
+    /** The least number of peers to compare with. With one peer, either end of the link may be the cause of a delay. */
     private static final int MIN_PEER_COUNT = 2;
 
     private static final long RECOVERY_DELAY_MS = 30_000;

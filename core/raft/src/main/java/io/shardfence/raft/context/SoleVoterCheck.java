@@ -56,7 +56,10 @@ public final class SoleVoterCheck {
         return evidence == null || !isSoleVoter(voters) || evidence.isAnnounced(learner);
     }
 
-    /** A founder does not listen. It waits for the witnesses, because its disk may have been wiped after the growth. */
+    /**
+     * Returns whether a recovery may end with {@code membership}. A founder skips {@link #LISTEN_MS}, but still waits
+     * for the servers' reports, because its disk may have been wiped after other voters joined.
+     */
     public boolean allowsRecovery(RaftMembership membership, boolean isFounder, Set<Integer> answeredNodes) {
         Set<Integer> nodes = listPossibleVoters(membership);
         RaftMembership possible =

@@ -10,14 +10,22 @@ import java.util.List;
 public final class StateFlusher {
     private static final long MAX_BATCH_BYTES = 4 << 20;
     private static final int MIN_BATCHES_PER_FLUSH = 4;
-    /** The store reclaims deleted rows only after their batch. */
+    /**
+     * The longest time for which a server's batch stays open. The store reclaims deleted rows only after their batch
+     * ends.
+     */
     private static final long BATCH_INTERVAL_MS = 200;
 
     private static final long FIRST_INTERVAL_MS = 1_500;
-    /** A healthy flush may wait for compaction. */
+    /**
+     * A flush that takes this long counts as hung. The limit is high because a healthy flush may wait for compaction.
+     */
     private static final long FLUSH_HANG_TIMEOUT_MS = 10_000;
 
-    /** Compaction that is behind only throttles, which interrupts a stall much sooner. */
+    /**
+     * A write stall of this length counts as long. Compaction that is behind only throttles writes, so its stalls end
+     * much sooner.
+     */
     private static final long LONG_STALL_MS = 3_000;
 
     private static final long COALESCING_DELAY_MS = 750;
@@ -104,7 +112,7 @@ public final class StateFlusher {
         }
     }
 
-    /** No state machine may be in the middle of an entry. */
+    /** Ends the store's batch. No state machine may be in the middle of an entry. */
     public void commitBatch() {
         changedGroups.drain(group -> group.saveAppliedState());
         host.stateStore.commit();

@@ -9,7 +9,10 @@ public final class TurnRunner {
     private static final int MAX_APPLIED_ENTRIES_PER_GROUP = 64;
     private static final long MAX_APPLY_DURATION_MS = 3;
     private static final long STALL_POLL_INTERVAL_MS = 5;
-    /** A follower applies several entries in a row, while its state is in the processor's cache. See journal/decisions/peak-writes.md. */
+    /**
+     * How long a follower collects committed entries, so that it applies several while its state is in the processor's
+     * cache. See journal/decisions/peak-writes.md.
+     */
     private static final long APPLY_DELAY_MS = 40;
 
     private static final int MAX_DELAYED_BYTES = 64 << 10;

@@ -24,9 +24,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Pre-votes and votes. Its timer runs only while the group has no known leader. */
 public final class Election {
-    /** Between the first campaigns of two voters that lost their leader together, apart from round trips. */
+    /**
+     * The delay between the first campaigns of two voters that lost their leader together, not counting round trips.
+     */
     private static final long STAGGER_MS = 20;
-    /** The same after a start, where the first voter should win even if its peers recover a little later. */
+    /**
+     * The same delay after a start. It is longer, so that the first voter wins even if its peers recover a little
+     * later.
+     */
     private static final long START_STAGGER_MS = 400;
 
     private static final long RETRY_MS = 60;
@@ -39,7 +44,7 @@ public final class Election {
     private final HostContext host;
     private Scheduler.@Nullable Cancellable timer;
     private @Nullable Ballot preVotes;
-    /** Stays open during a later pre-vote, because votes wait for disks. */
+    /** The open vote. It stays open during a later pre-vote, because its replies wait for the voters' disks. */
     private @Nullable Ballot votes;
 
     /** The last pre-vote that was refused because this replica still had a leader. */
@@ -51,7 +56,7 @@ public final class Election {
     private boolean leaderLost;
     private int leaderlessTermCount;
     private int preVoteCount;
-    /** While a vote waits for the disk, another term would only make that wait useless. */
+    /** The votes that wait for this disk. Meanwhile no campaign begins, because a new term would void them. */
     private int unsyncedVoteCount;
 
     public Election(ElectionGroup group, HostContext host) {
@@ -90,7 +95,10 @@ public final class Election {
         }
     }
 
-    /** A peer may notice the leader's death first. Its ballot is still open, so answering again saves the stagger. */
+    /**
+     * Answers again the pre-vote that was refused while this replica still had a leader. The peer noticed the leader's
+     * failure first and its ballot is still open, so this saves {@link #STAGGER_MS}.
+     */
     private void answerEarlyPreVote() {
         EarlyPreVote early = earlyPreVote;
         earlyPreVote = null;
@@ -165,7 +173,7 @@ public final class Election {
                 && Quorums.hasQuorum(group.getVoters(), host.peers::isAlive);
     }
 
-    /** It requires {@link #lacksWitness}. */
+    /** Tells an operator which commit witnesses this election waits for. It requires {@link #lacksWitness}. */
     public WaitingReplica describeWait() {
         List<Integer> silentVoters = group.getVoters().stream()
                 .filter(voter -> !host.peers.isAlive(voter))
@@ -214,7 +222,10 @@ public final class Election {
         }
     }
 
-    /** Holds only for the first attempts after a leader was lost, so that a replica that cannot win blocks nobody. */
+    /**
+     * Returns whether this replica should lead rather than {@code peer}. That holds only for the first attempts after a
+     * leader was lost, so that a replica that cannot win blocks nobody.
+     */
     private boolean hasPriorityOver(int peer) {
         return leaderLost && preVoteCount < 2 && host.peers.isLessWarmedUp(peer, host.nodeId) && canCampaign();
     }
@@ -340,7 +351,7 @@ public final class Election {
         group.send(peer, Lane.CONTROL, group.createMessageWithIncarnations().setVoteReply(reply));
     }
 
-    /** A process that has just restarted campaigns after the others. */
+    /** Returns this replica's index in the order of campaigns. A process that has just restarted follows the others. */
     private long getFailoverRank(int formerLeader) {
         long warmerCount = group.getVoters().stream()
                 .filter(voter -> voter != formerLeader

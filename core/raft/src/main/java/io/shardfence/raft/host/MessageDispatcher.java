@@ -91,7 +91,10 @@ final class MessageDispatcher {
         group.witnessQuorum.onReply(witness, message.getTerm(), message.getWitnessReply());
     }
 
-    /** These requests may come from a node that is not a member, which must not depose a leader. */
+    /**
+     * Returns whether {@code message} makes its receiver adopt a higher term. The excepted requests may come from a
+     * node that is not a member, which must not depose a leader.
+     */
     private static boolean imposesTerm(RaftMessage message) {
         return !message.getVoteRequest().getPreVote() && !message.hasRecoveryRequest();
     }

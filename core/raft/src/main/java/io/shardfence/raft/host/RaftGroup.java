@@ -46,7 +46,14 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One replica: its term, role and commit index, and the components that act on them. */
+/**
+ * One replica of one Raft group: its term, role and commit index, and the components that act on them.
+ *
+ * <p>Only the logic thread uses it. The components never see this class: each package declares the interface that it
+ * needs, such as {@code ReplicationGroup}, and the calls from a lower package to a higher one pass through here. An
+ * event only changes state and calls {@link #requestFlush}; most messages are then produced once, by {@link #flush} at
+ * the end of the turn.
+ */
 public final class RaftGroup implements SnapshotGroup, ElectionGroup {
     private static final Logger LOG = LoggerFactory.getLogger(RaftGroup.class);
     private static final long MAX_UNAPPLIED_BYTES = 256 << 20;

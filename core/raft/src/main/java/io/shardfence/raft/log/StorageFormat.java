@@ -36,7 +36,7 @@ public final class StorageFormat {
         return new byte[] {CHECKPOINT_SPACE, (byte) (group >> Byte.SIZE), (byte) group};
     }
 
-    /** It is the same on all replicas, so one table file serves them all. */
+    /** Returns the prefix of the group's keys. It is the same on all replicas, so one table file serves them all. */
     public static byte[] getGroupPrefix(int group) {
         return new byte[] {GROUP_SPACE, (byte) (group >> Byte.SIZE), (byte) group, 0};
     }
@@ -81,7 +81,10 @@ public final class StorageFormat {
         return checkpoint.getApplied().getIndex() < baseIndex && isSameHistory && !mayBeRemoved;
     }
 
-    /** A point read, because a scan also opens the table file after its range, and fails on damage there. */
+    /**
+     * Reads the group's checkpoint by a point read. A scan would also open the table file after its range, and fail on
+     * damage there.
+     */
     public static RaftCheckpoint readCheckpoint(StateStore store, int group) {
         byte[] value = store.get(getCheckpointKey(group));
         RaftCheckpoint checkpoint =

@@ -113,7 +113,10 @@ public final class Divergence implements DivergenceCheck {
         }
     }
 
-    /** The state may hold the only copy of writes that were acknowledged before the rollback. */
+    /**
+     * Saves the rows in {@code diverged/}, because they may be the only copy of writes that were acknowledged before
+     * the rollback.
+     */
     private void archiveState() {
         if (group.getApplier().hasState()) {
             host.flusher.commitBatch();

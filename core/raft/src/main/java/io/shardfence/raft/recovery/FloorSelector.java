@@ -30,7 +30,10 @@ final class FloorSelector {
     private final RecoveryGroup group;
     private final HostContext host;
 
-    /** The answers would suffice for an empty disk, but one may be from an old disk that lacks entries of the kept log. */
+    /**
+     * Whether the answers would suffice for an empty disk, but one may be from an old disk that lacks entries of the
+     * kept log.
+     */
     private boolean isBlockedByKeptLog;
 
     FloorSelector(Recovery recovery, RecoveryAnswers answers, RecoveryGroup group, HostContext host) {
@@ -77,7 +80,10 @@ final class FloorSelector {
         return isBlockedByKeptLog;
     }
 
-    /** The witnesses reveal a second wrong disk. None is possible if the peers that have recovered suffice. */
+    /**
+     * Returns whether the commit witnesses allow {@code best} as the floor. They would reveal a second wrong disk, so
+     * they are not needed if the peers that have completed their own recoveries suffice.
+     */
     private boolean isAllowedByWitnesses(Map<Integer, RaftRecoveryReply> subset, RaftRecoveryReply best) {
         Set<Integer> recoveredPeers = new TreeSet<>();
         subset.forEach((node, answer) -> {
@@ -104,8 +110,9 @@ final class FloorSelector {
     }
 
     /**
-     * The replica waits until a leader has decided. An empty disk cannot tell which of two histories it has supported, and no
-     * disk can tell whether it has supported an undecidable one.
+     * Returns whether {@code best} may be of a diverged log, in which case the replica waits until a leader has
+     * decided. An empty disk cannot tell which of two logs it has supported, and no disk can tell whether it has
+     * supported an undecidable one.
      */
     private boolean isAmbiguous(RaftRecoveryReply best) {
         return group.getDivergence().isUndecidable(best.getBranchesList())
@@ -116,7 +123,10 @@ final class FloorSelector {
                                 .anyMatch(committed -> !Branches.containsAll(best.getBranchesList(), committed)));
     }
 
-    /** Also adopts a proof that it relies on, because the peer may need it for its own recovery. */
+    /**
+     * Returns whether the answers in {@code subset} suffice. If that rests on a peer's revocation proof, it also saves
+     * the proof, which that peer may need for its own recovery.
+     */
     private boolean areSufficient(Map<Integer, RaftRecoveryReply> subset, RaftRecoveryReply best) {
         if (recovery.getDiskTrust() == DiskTrust.OUTDATED && subset.isEmpty()) {
             return false;

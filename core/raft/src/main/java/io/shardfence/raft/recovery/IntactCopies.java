@@ -46,7 +46,10 @@ public final class IntactCopies {
         }
     }
 
-    /** A damaged replica that is behind the leader's log cannot advance its own, whose voters may have left the group. */
+    /**
+     * Returns the voters to ask. They may differ from those in this log, which a damaged replica that is behind the
+     * leader's log cannot advance.
+     */
     public List<Integer> getVoters() {
         LogPosition offered = new LogPosition(latestOfferedState.getTerm(), latestOfferedState.getIndex());
         return group.getLog().getLastPosition().isAtLeast(offered)
@@ -84,14 +87,20 @@ public final class IntactCopies {
                                 >= group.getKeptCommits().getOwnIndex());
     }
 
-    /** A damaged replica makes no offer, so this holds for at most one replica of a group at a time. */
+    /**
+     * Returns whether every peer has offered a snapshot. A damaged replica makes no offer, so this holds for at most
+     * one replica of a group at a time.
+     */
     public boolean hasCopyOnEveryPeer() {
         List<Integer> peers =
                 getVoters().stream().filter(node -> node != host.nodeId).toList();
         return peers.size() >= MIN_PEER_COUNT && peers.stream().allMatch(this::hasCopyOn);
     }
 
-    /** A peer that has restarted since its offer may have another disk. */
+    /**
+     * Returns whether {@code peer} has made an offer within {@code durationMs}, and not restarted since, perhaps with
+     * another disk.
+     */
     private boolean hasOfferedWithin(int peer, long durationMs) {
         Offer offer = offers.get(peer);
         return offer != null

@@ -59,12 +59,12 @@ public final class Recovery implements RecoveryProgress {
     private long requestId;
     private long recoveredIndex;
     private Phase phase = Phase.ASKING;
-    /** It applies only until the first recovery of this process is complete. */
+    /** What is known about this disk. It applies only until the first recovery of this process is complete. */
     private DiskTrust diskTrust = DiskTrust.UNPROVED;
 
     private RaftRecoveryReply floor = RaftRecoveryReply.getDefaultInstance();
 
-    /** An operator has trusted this disk, which first gives up its log for a peer's snapshot. */
+    /** Whether an operator has trusted this disk, but the replica must first replace its log with a peer's snapshot. */
     private boolean isTrustDeferred;
 
     private int unsyncedSaveCount;
@@ -126,9 +126,10 @@ public final class Recovery implements RecoveryProgress {
     }
 
     /**
-     * A resuming replica replaces its token only if this start has used that up. Beside a revoked voter there is none,
-     * because that voter would not learn of the next start. The token vouches for the log and the votes, so a rebuild
-     * prevents it only while the log is being replaced.
+     * Stores {@code token} at a clean shutdown, and tells the peers of it. No token is stored while the replica is
+     * recovering, unless this start has used up the previous token; beside a revoked voter, which would not learn of
+     * the next start; or while the log is diverged or being replaced, because the token vouches for the log and the
+     * votes.
      */
     public void saveShutdownToken(long token) {
         if ((isComplete() || (isResuming() && hasGrantedToken()))
@@ -224,7 +225,10 @@ public final class Recovery implements RecoveryProgress {
         acceptFloor(best);
     }
 
-    /** A replica whose log cannot serve goes on waiting, so that {@code status} names it and an operator can trust it. */
+    /**
+     * Returns whether this log cannot serve. The replica then goes on waiting, so that {@code status} names it and an
+     * operator can trust it.
+     */
     boolean isBlockedByLog() {
         List<Integer> divergedNodes =
                 hasEnoughAnswers() ? List.of() : group.getConflicts().listDivergedNodes(answers.replies);
@@ -234,7 +238,10 @@ public final class Recovery implements RecoveryProgress {
                                 || !answers.hasLiveQuorumWithout(divergedNodes)));
     }
 
-    /** Such a log must not become a floor or win an election: no replica could apply it. */
+    /**
+     * Returns whether this replica awaits a snapshot that no peer can supply. Its log must then not become a floor or
+     * win an election, because no replica could apply it.
+     */
     boolean lacksSource() {
         return !hasEnoughAnswers() && group.getConflicts().lacksSource(answers.replies.values());
     }
@@ -246,7 +253,7 @@ public final class Recovery implements RecoveryProgress {
                 request.getRequestId() != group.getHardState().incarnations.get(peer);
         Leader leader = group.getLeaderRole();
         if (leader != null && isPeerResuming) {
-            // It has no new incarnation that would show its restart.
+            // A resuming peer has no new incarnation that would show the leader its restart.
             leader.discardProgress(peer);
         } else if (isResumingCoordinator() && !isPeerResuming) {
             // That peer forms no quorum for the token, and must not wait for a shard.
@@ -376,8 +383,9 @@ public final class Recovery implements RecoveryProgress {
     }
 
     /**
-     * The disk is current unless another start has counted since the token was written. One that resumed has used the
-     * token. One with a new incarnation is known in every quorum of this membership, and an answer would have shown it.
+     * Ends the recovery if the shutdown token proves that this disk is current, which it is unless another start has
+     * counted since the token was written. A start that resumed has used the token. A start with a new incarnation is
+     * known in every quorum of this membership, so an answer would have shown it.
      */
     private void resumeIfProved() {
         RaftMembership membership = group.getLog().memberships.getLatest();
@@ -436,7 +444,10 @@ public final class Recovery implements RecoveryProgress {
         return isComplete() ? DiskStatus.DISK_STATUS_RECOVERED : host.tokens.getStatus(storedToken);
     }
 
-    /** It gives up a token that cannot help, because only a follower learns the addresses of new coordinators. */
+    /**
+     * Returns whether this is a coordinator that resumes with a token. It must give up a token that cannot help,
+     * because only a follower learns the addresses of new coordinators.
+     */
     private boolean isResumingCoordinator() {
         return isResuming() && CoordinatorTokens.isCoordinatorToken(storedToken);
     }

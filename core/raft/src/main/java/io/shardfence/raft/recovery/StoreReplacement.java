@@ -32,7 +32,10 @@ public final class StoreReplacement implements KeptStores {
     private static final long CHECK_INTERVAL_MS = 250;
     private static final long FIRST_CONFIRMATION_TIMEOUT_MS = 1_500;
 
-    /** It also limits the rate of restarts on a disk whose reads fail intermittently. */
+    /**
+     * The interval between checks of the kept stores. It also limits the rate of restarts on a disk whose reads fail
+     * intermittently.
+     */
     private static final long VERIFICATION_INTERVAL_MS = 15_000;
 
     private static final LogPosition UNKNOWN_END = new LogPosition(Long.MAX_VALUE, Long.MAX_VALUE);
@@ -219,7 +222,10 @@ public final class StoreReplacement implements KeptStores {
         groups.values().forEach(group -> group.getIntactCopies().clearOffers());
     }
 
-    /** The read error has passed. To its groups the node returns with an old disk, instead of an empty one. */
+    /**
+     * Handles kept stores that have turned out to be readable. To its groups, the node then returns with an old disk
+     * instead of an empty one.
+     */
     private void onStoresIntact(DamagedStores.Records records) {
         if (phase == Phase.KEEPING_STORES && !host.sealed && hasOnlyEmptyLogs() && !isStateOutdated(records)) {
             LOG.warn("the stores in damaged/ are readable again, so the node restarts with them");
@@ -236,7 +242,7 @@ public final class StoreReplacement implements KeptStores {
         });
     }
 
-    /** The first entry is the same on all founders. */
+    /** Returns whether no log has more than its first entry, which is the same on all founders. */
     private boolean hasOnlyEmptyLogs() {
         return groups.values().stream().allMatch(group -> group.getLog().getLastIndex() <= 1);
     }

@@ -161,7 +161,7 @@ public final class Applier {
         group.requestFlush();
     }
 
-    /** The store must durably hold the whole state at the applied index. */
+    /** Opens the state machine. The store must durably hold the whole state at the applied index. */
     public void openMachine() {
         hasState = true;
         paused = false;

@@ -10,7 +10,9 @@ import org.jspecify.annotations.Nullable;
 /** Reads a log in ascending order for one consumer: from the cache, or else ahead from the disk, without waiting. */
 public final class EntryReader {
     private static final int READS_PER_WINDOW = 8;
-    /** Longer than it takes a leader with a hung disk to hand over, if it can. */
+    /**
+     * A read that takes this long counts as hung. It exceeds the time in which a leader with a hung disk hands over.
+     */
     private static final long HANG_TIMEOUT_MS = 4_000;
 
     private final ReplicationGroup group;

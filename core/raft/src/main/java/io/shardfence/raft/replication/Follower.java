@@ -30,11 +30,11 @@ public final class Follower {
     private long readSequence;
     private boolean replyDue;
     private boolean heardSinceAudit;
-    /** That of the present term's leader, or 0. */
+    /** The leadership id of the present term's leader, or 0 if it is unknown. */
     private long leadershipId;
 
     private @Nullable RaftLeadership leadership;
-    /** The present term's leader lacks an entry that is committed here, or cannot show that it has them all. */
+    /** Whether the present term's leader lacks an entry that is committed here, or cannot show that it has them all. */
     private boolean diverged;
 
     public Follower(ReplicationGroup group, HostContext host) {
@@ -68,7 +68,8 @@ public final class Follower {
         RaftAppend append = message.getAppend();
         if (term == group.getTerm()
                 && (group.getLeaderRole() != null || (leadershipId != 0 && leadershipId != append.getLeadershipId()))) {
-            // One of them was elected by voters that recover --trust-disks had made forget the other.
+            // One of the two leaders was elected by voters that had forgotten the other, through recover
+            // --trust-disks.
             LOG.warn("node {} ends term {} of group {}, which has two leaders", host.nodeId, term, group.getId());
             group.enterTerm(term + 1);
         }
@@ -139,7 +140,10 @@ public final class Follower {
         replyDue = false;
     }
 
-    /** Process heartbeats cannot show that the leader resigned or that its last message was lost, so this asks. */
+    /**
+     * Sends the term and commit index to the leader of an idle group. The heartbeats between processes cannot show that
+     * the leader has resigned, or that its last message was lost.
+     */
     public void onAudit() {
         if (!heardSinceAudit && group.getLeader() != 0) {
             group.send(
@@ -193,7 +197,10 @@ public final class Follower {
                         .setHintTerm(log.getTerm(hintIndex)));
     }
 
-    /** The entries that made the group smaller lie behind some that do not fit, so only a snapshot can free the space. */
+    /**
+     * Requests a rebuild if this disk is out of space and the leader's state is much smaller. The entries that delete
+     * the rows follow entries that no longer fit, so only a snapshot can free the space.
+     */
     private void rebuildIfShrunk(long leaderRowByteCount) {
         long rowByteCount = group.getApplier().getRowByteCount();
         long minGainBytes =
@@ -203,7 +210,10 @@ public final class Follower {
         }
     }
 
-    /** Acknowledges nothing, not even a read. A leader whose own history has lost thereby loses its quorum. */
+    /**
+     * Replies to {@code append} without acknowledging an entry or a read. If it is the leader's log that is obsolete,
+     * the leader thereby loses its quorum.
+     */
     private void reportDivergence(RaftAppend append) {
         diverged = true;
         group.onLogContradiction();
@@ -269,7 +279,7 @@ public final class Follower {
             progress.setCompleteIndex(group.getApplier().getCompleteIndex());
         }
         if (isDiverged()) {
-            // Its indexes mean nothing in the leader's log.
+            // A diverged replica's indexes do not refer to the leader's log.
             progress.clearAppliedIndex().clearFlushedIndex().setLacksState(true).setBehind(true);
         }
         if (group.getSnapshotReceiver().needsSnapshot()) {

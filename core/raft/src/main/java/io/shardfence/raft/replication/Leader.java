@@ -100,7 +100,10 @@ public final class Leader {
         group.requestFlush();
     }
 
-    /** A removed node is never sent its removal, so it cannot hold a log that blocks the election of the others. */
+    /**
+     * Appends {@code membership}. A removed node is never sent the entry that removes it, so its log cannot be more up
+     * to date than those of the remaining voters and block their election.
+     */
     void appendMembership(RaftMembership.Builder membership) {
         RaftMembership previous = group.getLog().memberships.getLatest();
         if (previous.getVotersCount() >= Revocation.VOTER_COUNT
@@ -266,7 +269,8 @@ public final class Leader {
         long majorityIndex = Quorums.getQuorumValue(group.getVoters(), this::getCountedIndex);
         long index = Math.min(majorityIndex, witnesses.getWitnessedIndex());
         if (index < majorityIndex) {
-            // The flush asks the witnesses. This leader's own sync would cause none.
+            // The flush sends the requests to the commit witnesses, and this leader's own sync would not cause a
+            // flush.
             group.requestFlush();
         }
         if (index >= firstIndex) {
@@ -295,7 +299,8 @@ public final class Leader {
         witnesses.flush();
         transfer.flush();
         long appliedIndex = group.getApplier().getAppliedIndex();
-        // A follower that was not sent these yet reads the disk, so that it cannot take the cache from other groups.
+        // A follower that still needs these entries gets them from the disk, so that it cannot occupy the cache that
+        // other groups share.
         group.getLog().releaseCacheThrough(appliedIndex);
         removeContextsBefore(appliedIndex + 1);
         if (reads.hasRounds() && appliedIndex >= servingIndex) {
@@ -311,7 +316,7 @@ public final class Leader {
             waiting |= replicator.onTick();
         }
         if (replicators.values().stream().anyMatch(Replicator::isReadHung)) {
-            // A transfer would need the same entries.
+            // A leadership transfer would have to read the same entries.
             LOG.warn("node {} resigns from group {}: it cannot read its log", host.nodeId, group.getId());
             group.forgetLeader();
             return false;
@@ -371,7 +376,10 @@ public final class Leader {
         throttled = fullLogNeeded || anyThrottling;
     }
 
-    /** Beside healthy voters a rebuild restores no redundancy, so it refuses writes only if it cannot end otherwise. */
+    /**
+     * While all voters are healthy, a rebuild restores no redundancy. It then throttles writes only if it cannot finish
+     * otherwise.
+     */
     private boolean areVotersHealthy() {
         return group.getVoters().stream()
                 .map(voter -> replicators.get((int) voter))

@@ -12,7 +12,7 @@ import java.util.function.IntPredicate;
 /** Hands leadership over: on request, away from a learner or a hung or nearly full disk, and to the preferred leader. */
 public final class LeaderTransfer {
     private static final long TIMEOUT_MS = 500;
-    /** Between automatic attempts, because each one refuses proposals while it lasts. */
+    /** The delay between automatic transfers. It is needed because each attempt refuses proposals while it lasts. */
     private static final long RETRY_INTERVAL_MS = 2_000;
     /** The preferred leader must have been eligible, and this term must have lasted, for this long. */
     private static final long PREFERENCE_DELAY_MS = 3_000;
@@ -131,7 +131,10 @@ public final class LeaderTransfer {
         group.requestFlush();
     }
 
-    /** A restarted process holds the log long before it has applied it, and would stall the group until then. */
+    /**
+     * Returns whether {@code node} could serve at once. A restarted process holds the log long before it has applied
+     * it, and as the leader it would stall the group until then.
+     */
     private boolean isReadyToLead(int node) {
         return isEligible(node)
                 && hasDiskSpace(node)

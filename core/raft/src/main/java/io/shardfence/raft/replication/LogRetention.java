@@ -45,7 +45,7 @@ public final class LogRetention {
         };
     }
 
-    /** Also voids the flush that is running, whose index belongs to a history that was replaced. */
+    /** Resets the flushed index, and ignores the flush in progress, whose index refers to the replaced log. */
     public void resetFlushedIndex() {
         flushedIndex = 0;
         resetCount++;
@@ -56,7 +56,7 @@ public final class LogRetention {
         compactLog();
     }
 
-    /** Derives the needs from what the members have reported to {@code leader}. */
+    /** Computes which entries the members still need, from the indexes that they have reported to {@code leader}. */
     void updateNeeds(Leader leader) {
         long allIndex = Math.min(flushedIndex, leader.getMinimum(Replicator::getUnneededIndex));
         long liveIndex = Math.min(flushedIndex, leader.getMinimum(Replicator::getUnneededIndexIfLive));
@@ -74,8 +74,8 @@ public final class LogRetention {
     }
 
     /**
-     * No budget releases entries that a quorum has not flushed. Otherwise a majority could fall behind the log, and
-     * discard its states for snapshots at the same time.
+     * Discards flushed entries. Those that a quorum has not flushed stay, whatever the budget. Otherwise a majority
+     * could fall behind the log, and discard its states for snapshots at the same time.
      */
     public void compactLog() {
         long maxIndex = Math.min(flushedIndex, needs.getQuorumIndex());

@@ -36,7 +36,10 @@ public final class MemberProbes {
         return describeMembers(0);
     }
 
-    /** An acknowledgement of a new entry cannot predate the call, and proves that the member's disk works. */
+    /**
+     * Probes the members with a new entry, and passes the result to {@code callback}. An acknowledgement of that entry
+     * cannot predate this call, and proves that the member's disk works.
+     */
     public void startProbe(Consumer<GroupHealth> callback) {
         if (probes.size() < MAX_PENDING_PROBES && !leader.transfer.isActive()) {
             leader.append(Payloads.NO_OP, null);
@@ -114,7 +117,10 @@ public final class MemberProbes {
         cutOffNode = selectedNode;
     }
 
-    /** It counts from the first description in which the link was down, so it relies on the regular ones of the heartbeats. */
+    /**
+     * Returns for how long the link with {@code node} has been down. It measures from the first call that found it
+     * down, so it relies on the regular calls for heartbeats.
+     */
     long measureUnlinkedMs(int node) {
         if (host.peers.isLinked(node)) {
             unlinkedSinceMsByNode.remove(node);

@@ -51,7 +51,10 @@ final class MembershipDriver {
         return true;
     }
 
-    /** A change before this term's first commit could compete with an uncommitted change of an earlier leader. */
+    /**
+     * Returns whether the next membership may be appended. Before this term's first commit it may not, because it could
+     * compete with an uncommitted change of an earlier leader.
+     */
     private boolean mayProposeChange() {
         return group.isLeader()
                 && group.isMembershipCommitted()
@@ -59,7 +62,7 @@ final class MembershipDriver {
                 && group.getVoters().contains(host.nodeId);
     }
 
-    /** It copies no data, so no pause holds it back. */
+    /** Replaces the commit witnesses if needed. That copies no data, so it also runs while the target is paused. */
     private void replaceWitnesses() {
         RaftMembership latest = group.getLog().memberships.getLatest();
         List<Integer> witnesses = leader.witnesses.selectWitnesses();
@@ -70,9 +73,12 @@ final class MembershipDriver {
     }
 
     /**
-     * A commit index is not durable, but an entry is. This one proves after any restart that the last change committed, so
-     * that no recovery waits for a removed voter, which may delete its replica from then on.
-     * It also records the target's version, so that a pause binds a later leader that has only an older target.
+     * Appends the final membership a second time. A commit index is not durable, but this entry is, and it proves after
+     * any restart that the last change has committed. So no recovery waits for a removed voter, which may delete its
+     * replica from then on.
+     *
+     * <p>The entry also records the target's version, so that a pause binds a later leader that has only an older
+     * target.
      */
     private void repeatMembership() {
         if (Quorums.hasQuorum(group.getVoters(), leader::hasAppliedMembership)) {
@@ -111,7 +117,7 @@ final class MembershipDriver {
     private void promoteLearner(List<Integer> voters, List<Integer> learners, List<Integer> leavingVoters) {
         learners.stream()
                 .filter(learner -> host.soleVoter.allowsPromotion(voters, learner))
-                // One disk must not count twice.
+                // A node must not be a voter and a commit witness, because its disk would count twice.
                 .filter(learner -> !group.getWitnessQuorum().listWitnesses().contains(learner))
                 .filter(leader::hasAppliedMembership)
                 .filter(learner -> group.getApplier().allowsPromotion(learner, leavingVoters))

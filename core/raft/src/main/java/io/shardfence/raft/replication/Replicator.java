@@ -44,15 +44,18 @@ final class Replicator {
     private long sentReadSequence;
     private long acknowledgedReadSequence;
     private int retryCount;
-    /** The follower's log is unknown, so one append at a time is in flight. */
+    /** Whether the follower's log position is unknown, in which case one append at a time is in flight. */
     private boolean probing = true;
 
     private boolean probeDue = true;
     private boolean commitDue;
     private boolean sentSinceTick;
-    /** The follower has enough recovery answers to count toward a quorum. */
+    /** Whether the follower has enough recovery answers to count toward a quorum. */
     private boolean counts;
-    /** Until then it is like an empty disk after its next start, and a group tolerates only one such voter. */
+    /**
+     * Whether the follower's recovery is complete. Until then its next start is like one with an empty disk, and a
+     * group tolerates only one such voter.
+     */
     private boolean recoveryComplete;
 
     private boolean unresponsive;
@@ -60,7 +63,10 @@ final class Replicator {
     private boolean keepsPace;
 
     private long lagTargetIndex;
-    /** The follower has committed entries that this log lacks, so it takes none until it has discarded its state. */
+    /**
+     * Whether the follower has committed entries that this log lacks. It then takes no entry until it has discarded its
+     * state.
+     */
     private boolean diverged;
     /** An entry that was appended after the follower had diverged, or 0. Its commit proves that this history has won. */
     private long rebuildIndex;

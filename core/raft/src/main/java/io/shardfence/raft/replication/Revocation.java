@@ -39,7 +39,7 @@ public final class Revocation {
         this.host = host;
     }
 
-    /** The stored proof equals a late delivery of its token's announcement. */
+    /** Restores the peer's shutdown from the stored proof, as if the announcement of its token had arrived again. */
     public void start() {
         RaftRevocation proof = group.getHardState().revocation;
         if (proof.getShutdownToken() != 0) {

@@ -21,7 +21,10 @@ import java.util.function.IntToLongFunction;
 public final class WitnessQuorum {
     static final int WITNESS_COUNT = 2;
 
-    /** All of fewer voters need not include one that answers a recovery under the previous membership. */
+    /**
+     * The least number of voters whose unanimity replaces a witness. A smaller set need not include a voter that
+     * answers a recovery under the previous membership.
+     */
     public static final int MIN_VOTER_COUNT = 3;
 
     private final ReplicationGroup group;
@@ -88,7 +91,7 @@ public final class WitnessQuorum {
         }
     }
 
-    /** The reply's term and incarnations must have been merged. */
+    /** Handles a witness's reply. The caller must already have merged the reply's term and incarnations. */
     public void onReply(int witness, long term, RaftWitnessReply reply) {
         waivedNodes.remove(witness);
         host.witnessStartIds.put(witness, reply.getStartId());

@@ -45,7 +45,10 @@ public final class WitnessReplicator {
         this.host = host;
     }
 
-    /** It precedes the leader's first entry, so the start ids that are known now hold for all its entries. */
+    /**
+     * Must run before the leader appends its first entry, so that the start ids that are known now hold for all its
+     * entries.
+     */
     void start() {
         group.getWitnessQuorum().listWitnesses().forEach(this::getWitness);
     }
@@ -129,7 +132,8 @@ public final class WitnessReplicator {
         }
         LogPosition position = new LogPosition(reply.getEntryTerm(), reply.getEntryIndex());
         if (!group.getLog().getLastPosition().isAtLeast(position)) {
-            // It is of a history that an operator has given up, and only a position of a later term replaces it.
+            // The witness's position is of a log that an operator has given up, and only a position of a later term
+            // replaces it.
             group.campaignAboveTerm(group.getTerm() + 1);
             return;
         }
