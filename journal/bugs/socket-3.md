@@ -7,6 +7,6 @@
 - **Fix.** Every write needs a time after the shard's last commit of a move, as abandoned ones already did. Otherwise it waits for its confirmation.
 - **Rejected.** Adopting map versions only after a poll. A redirected write would pass through the log once more to be refused. A second, polled version in each request would limit the confirmations to redirected writes, but is more state for the same safety.
 - **Cost.** After each commit on a shard, a router's writes to it take one more round trip until it has a newer time. At a round trip of 150 ms beside frequent moves, the median write took 305 ms instead of 153.
-  Beside 7 to 20 moves a second, up to 2.3% of the writes of half-closed scripts ended `UNKNOWN`, because their connection's input ends before the confirmation. [Benchmarks](../../docs/performance.md#one-build-against-another) has the sum of all fixes.
+  Beside 7 to 20 moves a second, up to 2.3% of the writes of half-closed scripts ended `UNKNOWN`, because their connection's input ends before the confirmation. [Benchmarks](../measurements/releases.md#one-build-against-another) has the sum of all fixes.
 - **Why the seeds missed it.** A simulated caller cancels in the router's own thread, so no close waits behind a reply.
 - **Test.** `AbandonedWriteTest.attemptWithANewMapVersionAndAnOldTimeDoesNotUndoAWriteAtTheFormerOwner`.

@@ -35,7 +35,7 @@ and the status shows the end of that rebuild 1.3 s before the reply. So the grou
 
 ## Cost
 
-[Benchmarks](../../docs/performance.md#one-build-against-another) has the runs of 0ff75cdd. These are the medians of three alternating runs of `archive` against 0.5.0, each pair on an otherwise idle machine.
+[Benchmarks](../measurements/releases.md#one-build-against-another) has the runs of 0ff75cdd. These are the medians of three alternating runs of `archive` against 0.5.0, each pair on an otherwise idle machine.
 
 | Commit | Peak writes | Moves without load | Moves under load | Write p50 when stopped | Time to safe |
 |---|---|---|---|---|---|

@@ -68,7 +68,7 @@ Those peaks followed several times as many moves as 0.2.0's, which fragment the 
 
 ## The alternating runs
 
-The first two rounds in [Benchmarks](../../docs/performance.md#one-build-against-another) lost 1,987 and 584 CPU-seconds to the host, in about 310 s each. Their 0.4.0 is commit ba0e358e with a trial
+The first two rounds in [Benchmarks](../measurements/releases.md#one-build-against-another) lost 1,987 and 584 CPU-seconds to the host, in about 310 s each. Their 0.4.0 is commit ba0e358e with a trial
 limit of 250 KB on the rows that a server's scans have in flight. That limit was meant for the chunks of 190 KiB, was not timed on them, and is not in the product.
 The third round, of b268b1f4, lost 314 CPU-seconds in 200 s. All three are well below the tuning run that lost 7: 236,000 writes and 8,282 to 10,664 moves a second under load.
 
