@@ -1,5 +1,7 @@
 package io.shardfence.coordinator.repository;
 
+import java.util.Comparator;
+
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.wire.BackupQuery;
 import io.shardfence.protocol.wire.BackupState;
@@ -26,6 +28,7 @@ final class BackupUploads {
     private final CallScope scope;
     private final LongBuffer cutIndexes;
     private final WorkItems items;
+private final UploadQueue queue = new UploadQueue(this::startUpload);
 
     BackupUploads(BackupDriver driver, BackupState state, Runnable onUploaded) {
         this.driver = driver;
@@ -40,7 +43,7 @@ final class BackupUploads {
     }
 
     void start() {
-        items.startItems(this::startUpload);
+        items.startItems(shard -> queue.addShard(shard, listUploaders(shard)), queue::startIdleServers);
         scope.scheduleAction(RETAIN_INTERVAL_MS, this::retainCuts);
     }
 
@@ -62,8 +65,16 @@ final class BackupUploads {
                 () -> scope.scheduleAction(RETAIN_INTERVAL_MS, this::retainCuts));
     }
 
-    private void startUpload(int shard) {
-        List<Integer> servers = driver.sortByAccess(scope.listReplicas(shard));
+    /** Returns the replicas that are alive and can open the repository, leader first, or else all. */
+    private List<Integer> listUploaders(int shard) {
+        List<Integer> usable = scope.listLiveReplicas(shard).stream().filter(driver::hasAccess).toList();
+        return usable.isEmpty() ? scope.listReplicas(shard) : usable;
+    }
+
+    private void startUpload(int shard, int firstServer) {
+        List<Integer> servers = scope.listReplicas(shard).stream()
+                .sorted(Comparator.comparing((Integer server) -> server != firstServer).thenComparing(server -> !driver.hasAccess(server)))
+                .toList();
         RemoteWork.startWork(
                 scope, servers, driver.job.getTimeoutMs(), () -> createCall(shard), new RemoteWork.Listener() {
                     private long byteCount;
@@ -77,6 +88,7 @@ final class BackupUploads {
                     @Override
                     public void onComplete(JobReply reply) {
                         items.finishItem(shard, 0, byteCount);
+queue.finishShard(shard);
                     }
 
                     @Override

@@ -138,11 +138,9 @@ abstract class StagedDriver implements RepositoryJobDriver {
         serversWithoutAccess = servers;
     }
 
-    final List<Integer> sortByAccess(List<Integer> servers) {
-        return servers.stream()
-                .sorted(Comparator.comparing(serversWithoutAccess::contains))
-                .toList();
-    }
+final boolean hasAccess(int server) {
+return !serversWithoutAccess.contains(server);
+}
 
     /** Returns the live servers, without those that cannot open the repository, unless that leaves none. */
     final List<Integer> listUsableServers() {

@@ -119,7 +119,7 @@ final class CutConfirmer {
             long nowMs = server.getNowMs();
             askedNode = listLiveVoters()
                     .filter(node -> !askedNodes.contains(node) && (digestsByNode.isEmpty() || !isExcluded(node)))
-                    .min(Comparator.comparing(this::isExcluded).thenComparing(this::sharesOrigin))
+                    .min(Comparator.comparing(this::isExcluded).thenComparing(this::sharesOrigin).thenComparing(this::getRingDistance))
                     .orElse(0);
             if (askedNode != 0) {
                 askedNodes.add(askedNode);
@@ -185,6 +185,11 @@ final class CutConfirmer {
         private Stream<Integer> listLiveVoters() {
             return replica.getVoters().stream()
                     .filter(node -> node != server.env().nodeId() && replica.isAlive(node));
+        }
+
+        /** Each voter prefers another confirmer, so that the servers share the second reads as they share the uploads. */
+        private long getRingDistance(int node) {
+            return Integer.toUnsignedLong(node - server.env().nodeId());
         }
 
         private boolean isExcluded(int node) {

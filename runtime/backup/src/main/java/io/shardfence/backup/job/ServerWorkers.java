@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
 
 /** Runs a server's uploads and probes on a few threads. No failure of theirs ends the server. */
 public final class ServerWorkers implements BackupWorkers {
-    static final int THREAD_COUNT = 2;
+    static final int THREAD_COUNT = BackupWorkers.MAX_UPLOAD_COUNT;
 
     private static final Logger LOG = LoggerFactory.getLogger(ServerWorkers.class);
     /** Each upload holds up to three files in memory. */
@@ -53,10 +53,10 @@ public final class ServerWorkers implements BackupWorkers {
     private final ExecutorService mergeThreads =
             Executors.newFixedThreadPool(THREAD_COUNT, ServerWorkers::createThread);
 
-    /** For the other tasks, which must not wait for one that hangs on another repository. {@code ServerTasks} bounds their number. */
-    private final ExecutorService taskThreads = Executors.newCachedThreadPool(ServerWorkers::createThread);
+    /** For the other tasks, which must not wait for one that hangs on another repository. {@code ServerTasks} bounds their number. They are short and have timeouts, so they run at normal priority. */
+    private final ExecutorService taskThreads = Executors.newCachedThreadPool(ServerWorkers::createTaskThread);
 
-    private volatile @Nullable TokenBucket readLimit;
+private volatile @Nullable TokenBucket readLimit;
 
     private interface Work {
         WorkProgress.Builder run(Repository repository, Consumer<WorkProgress.Builder> reporter)
@@ -145,9 +145,14 @@ public final class ServerWorkers implements BackupWorkers {
 
     @SuppressWarnings("ThreadPriorityCheck") // Compression must not delay the logic thread on a busy core.
     private static Thread createThread(Runnable task) {
+        Thread thread = createTaskThread(task);
+        thread.setPriority(Thread.MIN_PRIORITY);
+        return thread;
+    }
+
+    private static Thread createTaskThread(Runnable task) {
         Thread thread = new Thread(task, "shardfence-backup");
         thread.setDaemon(true);
-        thread.setPriority(Thread.MIN_PRIORITY);
         return thread;
     }
 

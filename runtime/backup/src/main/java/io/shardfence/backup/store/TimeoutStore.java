@@ -24,12 +24,11 @@ final class TimeoutStore implements ObjectStore {
     /** Exceeds the retries and their socket timeouts of 30 s, which do not cover a blocked send. */
     static final Duration S3_TIMEOUT = Duration.ofMinutes(4);
 
-    private static final int MIN_BYTES_PER_SECOND = 128 << 10;
-    private static final ExecutorService THREADS = Executors.newCachedThreadPool(task -> {
-        Thread thread = new Thread(task, "shardfence-repository");
-        thread.setDaemon(true);
-        return thread;
-    });
+    private static final Duration MIN_RETRY_DELAY = Duration.ofMinutes(1);
+private static final int MIN_BYTES_PER_SECOND = 128 << 10;
+
+    /** A new thread has its creator's priority and cannot raise it, so a probe must not reuse the thread of an upload. */
+    private static final Map<Integer, ExecutorService> THREADS_BY_PRIORITY = new ConcurrentHashMap<>();
 
     /** By location. Shared, because each upload opens its own store, and those in a queue must not time out one by one. */
     private static final Map<String, BlockedCall> BLOCKED_CALLS = new ConcurrentHashMap<>();
@@ -101,6 +100,16 @@ final class TimeoutStore implements ObjectStore {
         store.close();
     }
 
+    private static ExecutorService getThreads() {
+        return THREADS_BY_PRIORITY.computeIfAbsent(
+                Thread.currentThread().getPriority(),
+                priority -> Executors.newCachedThreadPool(task -> {
+                    Thread thread = new Thread(task, "shardfence-repository");
+                    thread.setDaemon(true);
+                    return thread;
+                }));
+    }
+
     private void runAction(String name, Duration callTimeout, Action action) throws IOException {
         runCall(name, callTimeout, () -> {
             action.run();
@@ -115,7 +124,7 @@ final class TimeoutStore implements ObjectStore {
             throw new IOException(blocked.failure());
         }
         AtomicBoolean returned = new AtomicBoolean();
-        Future<T> result = THREADS.submit(() -> {
+        Future<T> result = getThreads().submit(() -> {
             try {
                 return call.call();
             } finally {
@@ -132,7 +141,7 @@ final class TimeoutStore implements ObjectStore {
         } catch (TimeoutException e) {
             String failure =
                     "an access to " + location + "/" + name + " got no answer within " + callTimeout.toSeconds() + " s";
-            BLOCKED_CALLS.put(location, new BlockedCall(returned, System.nanoTime() + timeout.toNanos(), failure));
+            BLOCKED_CALLS.put(location, new BlockedCall(returned, System.nanoTime() + Math.max(timeout.toNanos(), MIN_RETRY_DELAY.toNanos()), failure));
             throw new IOException(failure, e);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
@@ -140,7 +149,7 @@ final class TimeoutStore implements ObjectStore {
         } finally {
             if (!result.isDone()) {
                 // An interrupt closes the thread's file, which waits for the file system.
-                THREADS.execute(() -> result.cancel(true));
+                getThreads().execute(() -> result.cancel(true));
             }
         }
     }
