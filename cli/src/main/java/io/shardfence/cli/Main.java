@@ -1,7 +1,6 @@
 package io.shardfence.cli;
 
 import io.shardfence.cli.support.ExitCodes;
-import io.shardfence.server.http.BackupProcessLock;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -17,10 +16,6 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) throws IOException {
-        String parentDataDirectory = System.getProperty(BackupProcessLock.DIRECTORY_PROPERTY);
-        if (parentDataDirectory != null) {
-            BackupProcessLock.attachToNode(Path.of(parentDataDirectory));
-        }
         // picocli would load the date and SQL classes for converters that no command uses.
         System.setProperty("picocli.converters.excludes", "java.sql.*,java.time.*");
         System.setProperty("picocli.disable.closures", "true");

@@ -7,6 +7,7 @@ import io.shardfence.backup.job.LoadJobs;
 import io.shardfence.cli.job.JobWatcher;
 import io.shardfence.cli.support.ClusterCommand;
 import io.shardfence.cli.support.ExitCodes;
+import io.shardfence.cli.support.Sizes;
 import io.shardfence.cli.support.Text;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -20,6 +21,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "import", description = "Load rows from JSON Lines, as `export` writes them, into a live cluster.")
 public final class ImportCommand extends ClusterCommand {
+    private static final long MIN_SORT_MEMORY_BYTES = 4 << 20;
+
     @Parameters(
             paramLabel = "FILE",
             arity = "1..*",
@@ -35,8 +38,19 @@ public final class ImportCommand extends ClusterCommand {
                     "Replace the rows that exist, and apply deletes. By default existing rows are kept, and counted.")
     private boolean overwrite;
 
+    @Option(
+            names = "--sort-memory",
+            paramLabel = "SIZE",
+            converter = Sizes.ByteCount.class,
+            description = "The memory for sorting a large input, up to a quarter of the heap (default: 1GiB).")
+    private long sortMemoryBytes = 1 << 30;
+
     @Override
     protected int runCommand(AdminClient admin) throws IOException, InterruptedException {
+        if (sortMemoryBytes < MIN_SORT_MEMORY_BYTES) {
+            throw new IllegalArgumentException(
+                    "--sort-memory must be at least 4MiB, but is " + sortMemoryBytes + " bytes");
+        }
         recordLocalCommand(
                 "import",
                 paths.stream().map(Path::toString).collect(Collectors.joining(", ")),
@@ -45,6 +59,7 @@ public final class ImportCommand extends ClusterCommand {
                         new LoadJobs(admin, getTimeout(), new JobWatcher(admin, getErr())::awaitResult),
                         overwrite,
                         temporaryDirectory.getPath(),
+                        sortMemoryBytes,
                         this::printNotice)
                 .importFiles(getClusterFile(), paths);
         RowCounter counter = new RowCounter();

@@ -78,6 +78,10 @@ class HttpBackupTest {
                         .get("row_count")
                         .asInt())
                 .isZero();
+        assertThat(runOperation(source, 200, "/v1/backups/merge", "'id':'merge',REPOSITORY,'all':true")
+                        .get("merged_layer_count")
+                        .asInt(-1))
+                .isZero();
         runOperation(source, 200, "/v1/backups/schedule", "'id':'on',REPOSITORY,'every_ms':3600000");
         assertThat(source.getAdmin()
                         .getStatus()
@@ -178,7 +182,7 @@ class HttpBackupTest {
     }
 
     @Test
-    void importOfAKilledNodeHasExitedAtTheFinalAnswer() throws Exception {
+    void importRunsInItsNodeAndEndsWithIt() throws Exception {
         Files.write(
                 directory.resolve("rows.jsonl"),
                 IntStream.range(0, 1_000_000)
@@ -197,23 +201,13 @@ class HttpBackupTest {
                 .expectJson(200)
                 .get("pid")
                 .asLong();
-        List<ProcessHandle> commands =
-                ProcessHandle.of(pid).orElseThrow().children().toList();
-        try {
-            source.killNode("server-1");
-            source.startNodesFromShell("export SHARDFENCE_FILE_DIRECTORY='" + directory + "'")
-                    .expectExitCode(0);
-            TestCluster.waitUntil(
-                    "the answer is final",
-                    () -> source.sendPost("server-1", "/v1/import", body).status() != 503);
+        assertThat(ProcessHandle.of(pid).orElseThrow().children()).isEmpty();
 
-            // A zombie counts as alive, but has no executable.
-            assertThat(commands)
-                    .isNotEmpty()
-                    .allMatch(command -> command.info().command().isEmpty());
-        } finally {
-            commands.forEach(ProcessHandle::destroyForcibly);
-        }
+        source.killNode("server-1");
+        source.startNodesFromShell("export SHARDFENCE_FILE_DIRECTORY='" + directory + "'")
+                .expectExitCode(0);
+
+        runOperation(source, 409, "/v1/import", "'id':'orphan','file':'rows.jsonl'");
     }
 
     private void restartNodes() throws Exception {

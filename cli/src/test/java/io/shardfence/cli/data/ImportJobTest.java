@@ -99,13 +99,13 @@ class ImportJobTest {
         });
         ClusterFile clusterFile = cluster.getLocalCluster().getClusterFile();
         Path rows = Path.of(writeFile("rows", ROWS));
-        assertThatThrownBy(() -> new FileImport(killedJobs, true, directory, notice -> {})
+        assertThatThrownBy(() -> new FileImport(killedJobs, true, directory, 1 << 30, notice -> {})
                         .importFiles(clusterFile, List.of(rows)))
                 .isInstanceOf(InterruptedException.class);
         Map<String, String> newerRows = new TreeMap<>(ROWS);
         newerRows.replaceAll((key, value) -> "newer" + value);
 
-        new FileImport(RestoreSources.createJobs(cluster), true, directory, notice -> {
+        new FileImport(RestoreSources.createJobs(cluster), true, directory, 1 << 30, notice -> {
                     assertThat(notice).startsWith("waiting for the end of job " + killedJobIds.get(0));
                     cluster.runJson(0, "abort", killedJobIds.get(0));
                 })

@@ -39,7 +39,7 @@ public enum BackupOperation {
                 || this == VERIFY;
     }
 
-    /** Returns whether the command itself moves rows, so that it needs a heap of its own. */
+    /** Returns whether the command itself moves rows, so that it must end when its node leaves the cluster. */
     public boolean movesRows() {
         return !isJob() && this != BACKUP_LIST;
     }

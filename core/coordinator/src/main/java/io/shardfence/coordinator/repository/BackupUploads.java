@@ -1,7 +1,5 @@
 package io.shardfence.coordinator.repository;
 
-import java.util.Comparator;
-
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.wire.BackupQuery;
 import io.shardfence.protocol.wire.BackupState;
@@ -14,6 +12,7 @@ import io.shardfence.protocol.wire.WorkProgress;
 import java.nio.LongBuffer;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 
 /** Has one replica of each shard upload its cut, and keeps the cut pinned on all until that is logged. */
@@ -28,7 +27,7 @@ final class BackupUploads {
     private final CallScope scope;
     private final LongBuffer cutIndexes;
     private final WorkItems items;
-private final UploadQueue queue = new UploadQueue(this::startUpload);
+    private final UploadQueue queue = new UploadQueue(this::startUpload);
 
     BackupUploads(BackupDriver driver, BackupState state, Runnable onUploaded) {
         this.driver = driver;
@@ -67,13 +66,15 @@ private final UploadQueue queue = new UploadQueue(this::startUpload);
 
     /** Returns the replicas that are alive and can open the repository, leader first, or else all. */
     private List<Integer> listUploaders(int shard) {
-        List<Integer> usable = scope.listLiveReplicas(shard).stream().filter(driver::hasAccess).toList();
+        List<Integer> usable =
+                scope.listLiveReplicas(shard).stream().filter(driver::hasAccess).toList();
         return usable.isEmpty() ? scope.listReplicas(shard) : usable;
     }
 
     private void startUpload(int shard, int firstServer) {
         List<Integer> servers = scope.listReplicas(shard).stream()
-                .sorted(Comparator.comparing((Integer server) -> server != firstServer).thenComparing(server -> !driver.hasAccess(server)))
+                .sorted(Comparator.comparing((Integer server) -> server != firstServer)
+                        .thenComparing(server -> !driver.hasAccess(server)))
                 .toList();
         RemoteWork.startWork(
                 scope, servers, driver.job.getTimeoutMs(), () -> createCall(shard), new RemoteWork.Listener() {
@@ -88,7 +89,7 @@ private final UploadQueue queue = new UploadQueue(this::startUpload);
                     @Override
                     public void onComplete(JobReply reply) {
                         items.finishItem(shard, 0, byteCount);
-queue.finishShard(shard);
+                        queue.finishShard(shard);
                     }
 
                     @Override

@@ -13,7 +13,6 @@ import io.shardfence.protocol.wire.RepositoryJobState;
 import io.shardfence.protocol.wire.RepositoryTask;
 import io.shardfence.protocol.wire.TaskResult;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -138,9 +137,9 @@ abstract class StagedDriver implements RepositoryJobDriver {
         serversWithoutAccess = servers;
     }
 
-final boolean hasAccess(int server) {
-return !serversWithoutAccess.contains(server);
-}
+    final boolean hasAccess(int server) {
+        return !serversWithoutAccess.contains(server);
+    }
 
     /** Returns the live servers, without those that cannot open the repository, unless that leaves none. */
     final List<Integer> listUsableServers() {

@@ -1,13 +1,13 @@
 package io.shardfence.coordinator.repository;
 
-import java.util.List;
-import java.util.Collections;
 import io.shardfence.protocol.env.BackupWorkers;
 import java.util.ArrayDeque;
-import java.util.Queue;
-import java.util.TreeMap;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.TreeMap;
 
 /** Gives each shard's upload to whichever of its replicas first has a free thread, so that a slow server uploads fewer shards. */
 final class UploadQueue {

@@ -32,14 +32,15 @@ final class WorkItems {
     }
 
     void startItems(IntConsumer starter) {
-startItems(starter, () -> {});
-}
+        startItems(starter, () -> {});
+    }
 
-void startItems(IntConsumer starter, Runnable onAllStarted) {
+    void startItems(IntConsumer starter, Runnable onAllStarted) {
         BitSet finished = driver.job.getFinishedItems();
         driver.continueWith(this::logFinishedItems);
         driver.getScope()
-                .forEachIndex(itemCount, item -> (finished.get(item) ? onItemLogged : starter).accept(item), onAllStarted);
+                .forEachIndex(
+                        itemCount, item -> (finished.get(item) ? onItemLogged : starter).accept(item), onAllStarted);
     }
 
     /** Returns the time since any item last advanced, or the job last waited for a new token. */

@@ -1,12 +1,13 @@
 package io.shardfence.coordinator.repository;
 
-import java.util.List;
-import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
-import java.util.Map;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
 
 class UploadQueueTest {
     private final Map<Integer, Integer> serversByShard = new TreeMap<>();

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * no listener runs within a call or after a cancellation.
  */
 public interface BackupWorkers {
-/** How many uploads a server runs at a time. Further ones wait. */
-int MAX_UPLOAD_COUNT = 2;
+    /** How many uploads a server runs at a time. Further ones wait. */
+    int MAX_UPLOAD_COUNT = 2;
 
     /** Continues from what any replica has uploaded of the same cut. */
     Scheduler.Cancellable startUpload(

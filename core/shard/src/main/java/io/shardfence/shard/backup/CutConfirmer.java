@@ -119,7 +119,9 @@ final class CutConfirmer {
             long nowMs = server.getNowMs();
             askedNode = listLiveVoters()
                     .filter(node -> !askedNodes.contains(node) && (digestsByNode.isEmpty() || !isExcluded(node)))
-                    .min(Comparator.comparing(this::isExcluded).thenComparing(this::sharesOrigin).thenComparing(this::getRingDistance))
+                    .min(Comparator.comparing(this::isExcluded)
+                            .thenComparing(this::sharesOrigin)
+                            .thenComparing(this::getRingDistance))
                     .orElse(0);
             if (askedNode != 0) {
                 askedNodes.add(askedNode);

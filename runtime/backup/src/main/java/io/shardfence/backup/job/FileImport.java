@@ -36,11 +36,11 @@ import java.util.stream.Collectors;
  * Imports files of JSON Lines into a live cluster. A large input is sorted, and a job has the servers load it as table files. Any other
  * is sent as ordinary writes. Either way, each row takes effect as one SET or SET NX, in the order of the files.
  */
-public record FileImport(LoadJobs jobs, boolean overwrite, Path temporaryDirectory, Consumer<String> notices) {
+public record FileImport(
+        LoadJobs jobs, boolean overwrite, Path temporaryDirectory, long maxSortBytes, Consumer<String> notices) {
     /** A smaller input is faster as ordinary writes, which also leave the balancer alone. */
     private static final long MIN_JOB_INPUT_BYTES = 16 << 20;
 
-    private static final long MAX_SORT_HEAP_BYTES = 1 << 30;
     private static final long POLL_INTERVAL_MS = 500;
 
     /** {@code rowCount} and {@code byteCount} are those of the input. */
@@ -107,7 +107,7 @@ public record FileImport(LoadJobs jobs, boolean overwrite, Path temporaryDirecto
             RowSorter.SortedRuns sorted = new RowSorter(
                             sortedFiles,
                             overwrite,
-                            Math.min(MAX_SORT_HEAP_BYTES, Runtime.getRuntime().maxMemory() / 4))
+                            Math.min(maxSortBytes, Runtime.getRuntime().maxMemory() / 4))
                     .sortFiles(files);
             for (RowFile file : files) {
                 file.requireUnmodified();

@@ -56,7 +56,7 @@ public final class ServerWorkers implements BackupWorkers {
     /** For the other tasks, which must not wait for one that hangs on another repository. {@code ServerTasks} bounds their number. They are short and have timeouts, so they run at normal priority. */
     private final ExecutorService taskThreads = Executors.newCachedThreadPool(ServerWorkers::createTaskThread);
 
-private volatile @Nullable TokenBucket readLimit;
+    private volatile @Nullable TokenBucket readLimit;
 
     private interface Work {
         WorkProgress.Builder run(Repository repository, Consumer<WorkProgress.Builder> reporter)

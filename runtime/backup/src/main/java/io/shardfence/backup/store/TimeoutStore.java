@@ -25,7 +25,7 @@ final class TimeoutStore implements ObjectStore {
     static final Duration S3_TIMEOUT = Duration.ofMinutes(4);
 
     private static final Duration MIN_RETRY_DELAY = Duration.ofMinutes(1);
-private static final int MIN_BYTES_PER_SECOND = 128 << 10;
+    private static final int MIN_BYTES_PER_SECOND = 128 << 10;
 
     /** A new thread has its creator's priority and cannot raise it, so a probe must not reuse the thread of an upload. */
     private static final Map<Integer, ExecutorService> THREADS_BY_PRIORITY = new ConcurrentHashMap<>();
@@ -141,7 +141,12 @@ private static final int MIN_BYTES_PER_SECOND = 128 << 10;
         } catch (TimeoutException e) {
             String failure =
                     "an access to " + location + "/" + name + " got no answer within " + callTimeout.toSeconds() + " s";
-            BLOCKED_CALLS.put(location, new BlockedCall(returned, System.nanoTime() + Math.max(timeout.toNanos(), MIN_RETRY_DELAY.toNanos()), failure));
+            BLOCKED_CALLS.put(
+                    location,
+                    new BlockedCall(
+                            returned,
+                            System.nanoTime() + Math.max(timeout.toNanos(), MIN_RETRY_DELAY.toNanos()),
+                            failure));
             throw new IOException(failure, e);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

@@ -13,7 +13,6 @@ import io.shardfence.httpapi.RequestFields;
 import io.shardfence.httpapi.SelectorFields;
 import io.shardfence.protocol.wire.BackupOperationRequest;
 import io.shardfence.protocol.wire.BeginBackupOperationRecord;
-import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +34,7 @@ final class BackupHandlers {
     private static final int MAX_RETAINED_COUNT = 100;
 
     private final ClusterFile clusterFile;
-    private final Path dataDirectory;
+
     private final Executor executor;
     private final CommandRunner commandRunner;
     private final BackupOperationLog log;
@@ -54,15 +53,11 @@ final class BackupHandlers {
         }
     }
 
-    BackupHandlers(
-            ClusterFile clusterFile,
-            Path dataDirectory,
-            Executor executor,
-            CommandRunner commandRunner,
-            BackupOperationLog log) {
+    BackupHandlers(ClusterFile clusterFile, Executor executor, CommandRunner commandRunner, BackupOperationLog log) {
+
         this.commandRunner = commandRunner;
         this.clusterFile = clusterFile;
-        this.dataDirectory = dataDirectory;
+
         this.executor = executor;
         this.log = log;
     }
@@ -135,12 +130,7 @@ final class BackupHandlers {
         Supplier<CompletableFuture<Response>> runner = () -> {
             hasStarted.set(true);
             return CompletableFuture.supplyAsync(
-                    () -> process.runCommand(
-                            clusterFile,
-                            dataDirectory,
-                            commandRunner,
-                            caller.token(),
-                            () -> log.checkOwnMembership().get()),
+                    () -> process.runCommand(clusterFile, commandRunner, caller.token(), log::checkOwnMembership),
                     executor);
         };
         Supplier<CompletableFuture<Response>> loggedRunner =

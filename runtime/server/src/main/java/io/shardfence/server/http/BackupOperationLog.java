@@ -41,19 +41,14 @@ final class BackupOperationLog {
     /** No operation starts before this is complete, because the recovery would end a new one with a saved id. */
     private final CompletableFuture<?> recovery;
 
-    /** Ends the operations of {@code savedCommands}, which an earlier process left, once {@code orphansExited} completes. */
+    /** Ends the operations of {@code savedCommands}, which an earlier process left. */
     BackupOperationLog(
-            int nodeId,
-            Executor eventLoop,
-            LongSupplier clockMs,
-            CommandOutbox outbox,
-            List<Command> savedCommands,
-            CompletableFuture<?> orphansExited) {
+            int nodeId, Executor eventLoop, LongSupplier clockMs, CommandOutbox outbox, List<Command> savedCommands) {
         this.nodeId = nodeId;
         this.eventLoop = eventLoop;
         this.clockMs = clockMs;
         this.outbox = outbox;
-        CompletableFuture<?> previous = orphansExited;
+        CompletableFuture<?> previous = CompletableFuture.completedFuture(null);
         // A saved response goes first, or its operation would count as interrupted.
         for (Command command : savedCommands.stream()
                 .sorted(Comparator.comparing(Command::hasBeginBackupOperation))

@@ -14,7 +14,6 @@ import io.shardfence.httpapi.ProtoBinder;
 import io.shardfence.protocol.wire.BackupOperationRequest;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
-import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.io.Writer;
@@ -26,15 +25,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The command of a backup route. One that moves rows runs in a child process, so that its heap and its garbage collections cannot affect
- * the node. The others only submit and watch a job, on a thread of the node.
+ * The command of a backup route. It runs on a thread of the node.
  *
  * @param nodeError why this node's environment cannot run the command, although another node's may
  */
@@ -44,6 +43,9 @@ record BackupProcess(
         Optional<String> repository,
         @Nullable String nodeError) {
     private static final Logger LOG = LoggerFactory.getLogger(BackupProcess.class);
+    /** Two imports may run at a time, and a node exits if its heap is exhausted. */
+    private static final int HEAP_BYTES_PER_SORT_BYTE = 16;
+
     private static final String DIRECTORY_VARIABLE = "SHARDFENCE_FILE_DIRECTORY";
     private static final Pattern FILE_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,199}");
 
@@ -85,6 +87,10 @@ record BackupProcess(
         if (operation.isJob()) {
             arguments.add("--id=" + BackupOperationLog.getJobId(request.getId()));
         }
+        if (operation == BackupOperation.IMPORT) {
+            arguments.add(
+                    "--sort-memory=" + (Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_SORT_BYTE >> 20) + "MiB");
+        }
         arguments.add("--json");
         return new BackupProcess(
                 operation,
@@ -96,10 +102,9 @@ record BackupProcess(
     /** Blocks until the command has exited. {@code membershipCheck} renews its {@link BackupLease}. The command logs in with the caller's {@code token}. */
     Response runCommand(
             ClusterFile clusterFile,
-            Path dataDirectory,
             CommandRunner runner,
             @Nullable String token,
-            Callable<Boolean> membershipCheck) {
+            Supplier<CompletableFuture<Boolean>> membershipCheck) {
         if (nodeError != null) {
             return Response.createError(OutcomeStatus.OUTCOME_STATUS_REJECTED, nodeError);
         }
@@ -108,12 +113,14 @@ record BackupProcess(
             return Response.createError(OutcomeStatus.OUTCOME_STATUS_REJECTED, refusal.get());
         }
         LOG.info("running {} for an HTTP request", new String(Json.formatBytes(arguments), UTF_8).strip());
-        if (operation.movesRows()) {
-            return runInChild(clusterFile, dataDirectory, token, membershipCheck);
-        }
-        return token == null
+        Supplier<Response> command = () -> token == null
                 ? runInNode(clusterFile, runner)
                 : Credentials.runWithPassword(token, () -> runInNode(clusterFile, runner));
+        return operation.movesRows()
+                ? new BackupLease(membershipCheck, BackupLease.DURATION)
+                        .runCommand(command)
+                        .orElseGet(() -> createUnknownOutcome("the coordinators do not confirm this node as a member"))
+                : command.get();
     }
 
     private Response runInNode(ClusterFile clusterFile, CommandRunner runner) {
@@ -123,42 +130,6 @@ record BackupProcess(
         // The job has the notices, and the output has any error.
         int exitCode = runner.runCommand(command, new PrintWriter(output), new PrintWriter(Writer.nullWriter()));
         return createResponse(exitCode, output.toString().getBytes(UTF_8));
-    }
-
-    private Response runInChild(
-            ClusterFile clusterFile, Path dataDirectory, @Nullable String token, Callable<Boolean> membershipCheck) {
-        List<String> command = new ArrayList<>(List.of(
-                System.getProperty("java.home") + "/bin/java",
-                "-Xlog:disable",
-                "-XX:+UseSerialGC",
-                "-Xmn64m",
-                "-Djava.library.path=" + System.getProperty("java.library.path"),
-                "-D" + BackupProcessLock.DIRECTORY_PROPERTY + "=" + dataDirectory,
-                "-cp",
-                System.getProperty("java.class.path"),
-                "io.shardfence.cli.Main"));
-        // The child reaches S3 with the node's trust store.
-        System.getProperties().stringPropertyNames().stream()
-                .filter(name -> name.startsWith("javax.net.ssl."))
-                .forEach(name -> command.add(1, "-D" + name + "=" + System.getProperty(name)));
-        command.addAll(arguments);
-        ProcessBuilder builder = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
-        if (token != null) {
-            builder.environment().put(Credentials.PASSWORD_VARIABLE, token);
-        }
-        builder.environment().put("SHARDFENCE_CLUSTER", clusterFile.path().toString());
-        try {
-            Process process = builder.start();
-            Thread renewer = new Thread(
-                    () -> BackupLease.renewLease(process.getOutputStream(), membershipCheck), "backup-lease");
-            renewer.setDaemon(true);
-            renewer.start();
-            var unused = process.onExit().thenRun(renewer::interrupt);
-            byte[] output = process.getInputStream().readAllBytes();
-            return createResponse(process.onExit().join().exitValue(), output);
-        } catch (IOException e) {
-            return createUnknownOutcome(e.toString());
-        }
     }
 
     /** Without credentials every local user can send a request, and would use the location as the node's user. */

@@ -8,12 +8,10 @@ import io.shardfence.protocol.wire.Command;
 import io.shardfence.server.node.Listener;
 import io.shardfence.server.node.ListenerSecurity;
 import io.shardfence.server.node.NodeContext;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
@@ -57,22 +55,21 @@ public final class HttpServer implements Listener {
                 context.runtime().execute(() -> outbox.sendCommand(command, () -> {}));
             }
         }
-        Path dataDirectory = context.clusterFile().getDataDirectory(context.node());
+
         Executor backupExecutor = Executors.newCachedThreadPool(threads);
         BackupOperationLog backupLog = new BackupOperationLog(
                 context.node().id(),
                 context.runtime(),
                 context.runtime().getEnvironment().scheduler()::getNowMs,
                 outbox,
-                savedBackupCommands,
-                CompletableFuture.runAsync(() -> BackupProcessLock.awaitOrphans(dataDirectory), backupExecutor));
+                savedBackupCommands);
         NodeHandlers nodeHandlers = new NodeHandlers(context, outbox);
         List<Route> routes = new ArrayList<>();
         routes.addAll(new AdminHandlers(context.client(), nodeHandlers::getWaitingGroups, gates).createRoutes());
         routes.add(new ShardChunksHandler(context.client(), gates.large()).createRoute());
         routes.addAll(nodeHandlers.createRoutes());
-        routes.addAll(new BackupHandlers(context.clusterFile(), dataDirectory, backupExecutor, commandRunner, backupLog)
-                .createRoutes());
+        routes.addAll(
+                new BackupHandlers(context.clusterFile(), backupExecutor, commandRunner, backupLog).createRoutes());
         routes.addAll(new MetricsHandler(context, gates.small()).createRoutes());
         routes.addAll(StaticHandlers.createRoutes(gates.small()));
         routes.add(new CredentialsHandler(context, outbox, Executors.newSingleThreadExecutor(threads)).createRoute());

@@ -2,52 +2,52 @@ package io.shardfence.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.DataOutputStream;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.nio.channels.Channels;
-import java.nio.channels.Pipe;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.AfterEach;
+import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(120)
 class BackupLeaseTest {
-    private final OutputStream nodeOutput;
-    private final InputStream childInput;
+    private static final Duration DURATION = Duration.ofSeconds(2);
 
-    BackupLeaseTest() throws IOException {
-        Pipe pipe = Pipe.open();
-        nodeOutput = Channels.newOutputStream(pipe.sink());
-        childInput = Channels.newInputStream(pipe.source());
-    }
-
-    @AfterEach
-    void closePipe() throws IOException {
-        nodeOutput.close();
-        childInput.close();
+    @Test
+    void commandOfARemovedNodeDoesNotStart() {
+        assertThat(createLease(CompletableFuture.completedFuture(false)).runCommand(() -> "started"))
+                .isEmpty();
     }
 
     @Test
-    void childOfARemovedNodeGetsNoLease() throws IOException {
-        BackupLease.renewLease(nodeOutput, () -> false);
+    void commandIsInterruptedOnceItsNodeIsRemoved() {
+        BackupLease lease =
+                createLease(CompletableFuture.completedFuture(true), CompletableFuture.completedFuture(false));
 
-        assertThat(BackupLease.acquireLease(childInput)).isDone();
+        assertThat(lease.runCommand(BackupLeaseTest::awaitInterrupt)).contains("interrupted");
     }
 
     @Test
-    void leaseEndsAtItsLastDeadlineAlthoughThePipeStaysOpen() throws Exception {
-        DataOutputStream deadlines = new DataOutputStream(nodeOutput);
-        deadlines.writeLong(System.nanoTime() - 1);
-        deadlines.writeLong(System.nanoTime() + Duration.ofDays(1).toNanos());
-        CompletableFuture<Void> end = BackupLease.acquireLease(childInput);
-        assertThat(end).isNotDone();
+    void leaseEndsAtItsDeadlineIfTheCoordinatorsAreSilent() {
+        BackupLease lease = createLease(CompletableFuture.completedFuture(true), new CompletableFuture<>());
+        long startNs = System.nanoTime();
 
-        deadlines.writeLong(System.nanoTime());
+        assertThat(lease.runCommand(BackupLeaseTest::awaitInterrupt)).contains("interrupted");
+        assertThat(System.nanoTime() - startNs).isGreaterThanOrEqualTo(DURATION.toNanos());
+    }
 
-        end.get();
+    @SafeVarargs
+    @SuppressWarnings("varargs")
+    private static BackupLease createLease(CompletableFuture<Boolean>... answers) {
+        return new BackupLease(List.of(answers).iterator()::next, DURATION);
+    }
+
+    private static String awaitInterrupt() {
+        try {
+            new CountDownLatch(1).await();
+            return "ended";
+        } catch (InterruptedException e) {
+            return "interrupted";
+        }
     }
 }

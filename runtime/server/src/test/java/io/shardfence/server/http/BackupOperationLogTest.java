@@ -69,15 +69,13 @@ class BackupOperationLogTest {
     }
 
     @Test
-    void restartBeforeTheReplyToTheBeginEndsTheOperationOnceOrphansHaveExited() {
+    void restartBeforeTheReplyToTheBeginEndsTheOperation() {
         newNode.dropsReplies = true;
         assertThat(newNode.requestImport()).isNotDone();
-        CompletableFuture<Void> orphansExited = new CompletableFuture<>();
-
-        newNode.restartProcess(orphansExited);
-
         assertThat(oldNode.requestImport()).isCompletedWithValue(503);
-        orphansExited.complete(null);
+
+        newNode.restartProcess();
+
         assertThat(oldNode.requestImport()).isCompletedWithValue(409);
         assertThat(newNode.savedCommands).isEmpty();
     }
@@ -88,7 +86,7 @@ class BackupOperationLogTest {
         oldNode.dropsReplies = true;
         assertThat(oldNode.requestImport()).isNotDone();
 
-        oldNode.restartProcess(completedFuture(null));
+        oldNode.restartProcess();
         commandResult.complete(SUCCESS);
 
         assertThat(status).isCompletedWithValue(200);
@@ -100,7 +98,7 @@ class BackupOperationLogTest {
         newNode.dropsRequests = true;
         commandResult.complete(SUCCESS);
 
-        newNode.restartProcess(completedFuture(null));
+        newNode.restartProcess();
 
         assertThat(oldNode.requestImport()).isCompletedWithValue(200);
     }
@@ -143,14 +141,13 @@ class BackupOperationLogTest {
 
         FakeNode(int id) {
             this.id = id;
-            restartProcess(completedFuture(null));
+            restartProcess();
         }
 
-        private void restartProcess(CompletableFuture<?> orphansExited) {
+        private void restartProcess() {
             dropsRequests = false;
             dropsReplies = false;
-            log = new BackupOperationLog(
-                    id, Runnable::run, () -> nowMs, this, List.copyOf(savedCommands.values()), orphansExited);
+            log = new BackupOperationLog(id, Runnable::run, () -> nowMs, this, List.copyOf(savedCommands.values()));
         }
 
         CompletableFuture<Integer> requestImport() {
