@@ -12,7 +12,7 @@ CONCURRENT_DOWNLOAD_OPTION = "-Daether.connector.resumeDownloads=false"
 MAVEN = ["mvn", "--batch-mode", "--no-transfer-progress", "-Ppeers", CONCURRENT_DOWNLOAD_OPTION]
 MIN_STAGE_SLOT_COUNT = 2
 # These stages run the packaged product.
-ARCHIVE_STAGE_NAMES = {"archive", "regressions"}
+ARCHIVE_STAGE_NAMES = {"archive", "client-artifact", "regressions"}
 
 
 @dataclass(frozen=True)
@@ -35,6 +35,7 @@ DEMANDS = {
     "verification/simulator": Demand(0.19, slots_per_job=1),
     "verification/model": Demand(0.13),
     "archive": Demand(),
+    "client-artifact": Demand(),
     "lint": Demand(0.07, slots_per_job=1),
     "regressions": Demand(0.13, slots_per_job=1),
     "runtime/storage": Demand(0.07, slots_per_job=1),
@@ -90,6 +91,8 @@ def create_stage(name: str, linted_modules: Sequence[str], archive: str, machine
             command = ["scripts/lint", CONCURRENT_DOWNLOAD_OPTION, f"--threads={job_count}", *select_projects(linted_modules)]
         case "archive":
             command = ["scripts/test-package", archive]
+        case "client-artifact":
+            command = ["scripts/test-client"]
         case "regressions":
             launcher = "../cli/target/shardfence/bin/shardfence"
             command = create_python_command("regressions", f"--shardfence={launcher}", f"--jobs={job_count}")
