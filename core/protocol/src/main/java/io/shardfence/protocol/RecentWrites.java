@@ -1,56 +1,50 @@
 package io.shardfence.protocol;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.Arrays;
 
 /**
  * An upper bound on the logical time of each key's latest write. It is exact for the most recently written keys, and all
  * others share one bound. A key is given by {@link Positions#hashWholeKey}. See journal/decisions/abandoned-writes.md.
+ *
+ * <p>Every write passes through here, so the entries are rows of one array. They are reused in about the order of their addresses,
+ * and the collector has no reference to track.
  */
 public final class RecentWrites {
     static final int MAX_KEY_COUNT = 1 << 16;
 
-    /** In the order of the latest writes. */
-    private final Long2ObjectLinkedOpenHashMap<Writes> keys = new Long2ObjectLinkedOpenHashMap<>();
+    // An entry describes the latest run of writes by one writer, and the time of all earlier ones.
+    private static final int KEY_HASH = 0;
+    private static final int WRITER = 1;
+    private static final int MAX_SEQUENCE = 2;
+    private static final int RUN_TIME = 3;
+    private static final int EARLIER_TIME = 4;
 
-    private final Writes evicted = new Writes();
+    /** When the latest write of any writer entered the log. The other times are those of arrivals. */
+    private static final int PASS_TIME = 5;
 
-    /** Describes the latest run of writes by one writer, and the time of all earlier ones. */
-    private static final class Writes {
-        long writer;
-        long maxSequence;
-        long runTime;
-        long earlierTime;
-        /** When the latest write of any writer entered the log. The other times are those of arrivals. */
-        long passTime;
+    // The offsets of its neighbors in a circular list, which is in the order of the latest writes.
+    private static final int OLDER = 6;
+    private static final int NEWER = 7;
+    private static final int FIELD_COUNT = 8;
 
-        void addWrite(long newWriter, long sequence, long time) {
-            if (newWriter != writer) {
-                earlierTime = Math.max(earlierTime, runTime);
-                writer = newWriter;
-                maxSequence = sequence;
-            }
-            maxSequence = Math.max(maxSequence, sequence);
-            runTime = Math.max(runTime, time);
-        }
+    /** The entry of all evicted keys. It is also the head of the list, and the offset of a key that is not in the map. */
+    private static final int EVICTED = 0;
 
-        long getConflictTime(long otherWriter, long sequence) {
-            return Math.max(earlierTime, otherWriter != writer || maxSequence > sequence ? runTime : 0);
-        }
-    }
+    private final Long2IntOpenHashMap offsets = new Long2IntOpenHashMap(0, 0.5f);
+    private long[] fields = new long[FIELD_COUNT];
 
     /** Leaves out lower sequences of the same writer where it can, because they began before {@code sequence}. */
     public long getConflictTime(long keyHash, long writer, long sequence) {
-        Writes writes = keys.get(keyHash);
         // A key may have been evicted before its latest write.
         return Math.max(
-                evicted.getConflictTime(writer, sequence),
-                writes == null ? 0 : writes.getConflictTime(writer, sequence));
+                getEntryConflictTime(EVICTED, writer, sequence),
+                getEntryConflictTime(offsets.get(keyHash), writer, sequence));
     }
 
     /** Returns an upper bound on the {@code passTime} of every write of the key. */
     public long getLastPassTime(long keyHash) {
-        Writes writes = keys.get(keyHash);
-        return writes == null ? evicted.passTime : writes.passTime;
+        return fields[offsets.get(keyHash) + PASS_TIME];
     }
 
     public void addWrite(long keyHash, long writer, long sequence, long time) {
@@ -59,24 +53,68 @@ public final class RecentWrites {
 
     /** {@code passTime} must not decrease from one call to the next. */
     public void addWrite(long keyHash, long writer, long sequence, long time, long passTime) {
-        Writes writes = keys.getAndMoveToLast(keyHash);
-        if (writes == null) {
-            writes = keys.size() < MAX_KEY_COUNT ? new Writes() : evictOldestKey();
-            keys.put(keyHash, writes);
+        int entry = offsets.get(keyHash);
+        if (entry == EVICTED) {
+            entry = offsets.size() < MAX_KEY_COUNT ? allocateEntry() : evictOldestKey();
+            fields[entry + KEY_HASH] = keyHash;
+            offsets.put(keyHash, entry);
+        } else {
+            unlinkEntry(entry);
         }
-        writes.addWrite(writer, sequence, time);
-        writes.passTime = passTime;
+        linkAsNewest(entry);
+        addToEntry(entry, writer, sequence, time);
+        fields[entry + PASS_TIME] = passTime;
     }
 
-    /** Returns the emptied entry, so that a full table allocates nothing. */
-    private Writes evictOldestKey() {
-        Writes oldest = keys.removeFirst();
-        evicted.addWrite(oldest.writer, oldest.maxSequence, oldest.runTime);
-        evicted.earlierTime = Math.max(evicted.earlierTime, oldest.earlierTime);
-        evicted.passTime = oldest.passTime;
-        oldest.maxSequence = 0;
-        oldest.runTime = 0;
-        oldest.earlierTime = 0;
+    private long getEntryConflictTime(int entry, long writer, long sequence) {
+        boolean runConflicts = writer != fields[entry + WRITER] || fields[entry + MAX_SEQUENCE] > sequence;
+        return Math.max(fields[entry + EARLIER_TIME], runConflicts ? fields[entry + RUN_TIME] : 0);
+    }
+
+    private void addToEntry(int entry, long writer, long sequence, long time) {
+        if (writer != fields[entry + WRITER]) {
+            raiseField(entry + EARLIER_TIME, fields[entry + RUN_TIME]);
+            fields[entry + WRITER] = writer;
+            fields[entry + MAX_SEQUENCE] = sequence;
+        }
+        raiseField(entry + MAX_SEQUENCE, sequence);
+        raiseField(entry + RUN_TIME, time);
+    }
+
+    private void raiseField(int offset, long value) {
+        fields[offset] = Math.max(fields[offset], value);
+    }
+
+    private int allocateEntry() {
+        int entry = (offsets.size() + 1) * FIELD_COUNT;
+        if (entry == fields.length) {
+            fields = Arrays.copyOf(fields, Math.min(2 * fields.length, (MAX_KEY_COUNT + 1) * FIELD_COUNT));
+        }
+        return entry;
+    }
+
+    /** Returns the emptied entry. */
+    private int evictOldestKey() {
+        int oldest = (int) fields[EVICTED + NEWER];
+        unlinkEntry(oldest);
+        offsets.remove(fields[oldest + KEY_HASH]);
+        addToEntry(EVICTED, fields[oldest + WRITER], fields[oldest + MAX_SEQUENCE], fields[oldest + RUN_TIME]);
+        raiseField(EVICTED + EARLIER_TIME, fields[oldest + EARLIER_TIME]);
+        fields[EVICTED + PASS_TIME] = fields[oldest + PASS_TIME];
+        Arrays.fill(fields, oldest, oldest + FIELD_COUNT, 0);
         return oldest;
+    }
+
+    private void unlinkEntry(int entry) {
+        fields[(int) fields[entry + OLDER] + NEWER] = fields[entry + NEWER];
+        fields[(int) fields[entry + NEWER] + OLDER] = fields[entry + OLDER];
+    }
+
+    private void linkAsNewest(int entry) {
+        int newest = (int) fields[EVICTED + OLDER];
+        fields[entry + OLDER] = newest;
+        fields[entry + NEWER] = EVICTED;
+        fields[newest + NEWER] = entry;
+        fields[EVICTED + OLDER] = entry;
     }
 }

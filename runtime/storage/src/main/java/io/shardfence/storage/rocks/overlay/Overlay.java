@@ -43,7 +43,10 @@ public final class Overlay {
     public void addPoint(byte[] key, byte @Nullable [] value) {
         cache.invalidateKey(key);
         Write.Point point = new Write.Point(nextIndex, key, value);
-        addWrite(point, point.getByteCount()).points.put(point, point);
+        Batch batch = addWrite(point, point.getByteCount());
+        if (batch.isIndexedEagerly) {
+            batch.indexNewPoints();
+        }
     }
 
     public void addRangeDeletion(KeyRange range) {
@@ -80,6 +83,7 @@ public final class Overlay {
         committedByteCount += batch.byteCount;
         handedOverWriteCount = 0;
         batches.addFirst(new Batch());
+        batches.getFirst().isIndexedEagerly = batch.hasLookup;
         return () -> batch.written = true;
     }
 
@@ -146,6 +150,9 @@ public final class Overlay {
     private @Nullable Write findLatestWrite(byte[] key) {
         Write.Point probe = new Write.Point(0, key, null);
         for (Batch batch : batches) {
+            batch.hasLookup = true;
+            batch.isIndexedEagerly = true;
+            batch.indexNewPoints();
             Write point = batch.points.isEmpty() ? null : batch.points.get(probe);
             RangeMap.Entry<Write> deletion = batch.rangeDeletions.findEntry(key);
             if (deletion != null
@@ -187,5 +194,21 @@ public final class Overlay {
         long endIndex;
         long commitTimeNs;
         volatile boolean written;
+
+        /** {@link #points} covers this many writes. A store that nobody reads, as on most followers, indexes none. */
+        int indexedWriteCount;
+
+        /** Set if this batch or the previous one has had a lookup, so that steady reads meet no backlog. */
+        boolean isIndexedEagerly;
+
+        boolean hasLookup;
+
+        void indexNewPoints() {
+            for (; indexedWriteCount < writes.size(); indexedWriteCount++) {
+                if (writes.get(indexedWriteCount) instanceof Write.Point point) {
+                    points.put(point, point);
+                }
+            }
+        }
     }
 }
