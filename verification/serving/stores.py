@@ -3,13 +3,15 @@
 import json
 import os
 import socket
+import ssl
 import subprocess
 import time
 from collections.abc import Callable, Sequence
+from contextlib import ExitStack
 from dataclasses import dataclass, field
 from pathlib import Path
 
-START_TIMEOUT_S = 120
+START_TIMEOUT_S = 60
 SHARD_COUNT = 9
 PEER_PACKAGES = {"valkey": "valkey-server=9.1", "kvrocks": "kvrocks=2.14"}
 VALKEY_SETTINGS = [
@@ -69,8 +71,17 @@ def encode_command(*words: object) -> str:
     return f"*{len(words)}\r\n" + "".join(f"${len(str(word))}\r\n{word}\r\n" for word in words)
 
 
-def send_command(port: int, *words: object) -> str:
-    with socket.create_connection(("127.0.0.1", port), timeout=5) as connection:
+def send_command(port: int, *words: object, password: str | None = None) -> str:
+    """A `password` selects TLS."""
+    with ExitStack() as stack:
+        connection = stack.enter_context(socket.create_connection(("127.0.0.1", port), timeout=5))
+        if password:
+            context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+            context.check_hostname = False
+            context.verify_mode = ssl.CERT_NONE
+            connection = stack.enter_context(context.wrap_socket(connection))
+            connection.sendall(encode_command("AUTH", password).encode())
+            connection.recv(1 << 16)
         connection.sendall(encode_command(*words).encode())
         return connection.recv(1 << 16).decode(errors="replace")
 
@@ -87,8 +98,8 @@ def wait_until(description: str, condition: Callable[[], bool]) -> None:
     raise TimeoutError(f"{description} was not ready within {START_TIMEOUT_S} s")
 
 
-def wait_for_reply(port: int, expected_text: str, *words: object) -> None:
-    wait_until(f"port {port}", lambda: expected_text in send_command(port, *words))
+def wait_for_reply(port: int, expected_text: str, *words: object, password: str | None = None) -> None:
+    wait_until(f"port {port}", lambda: expected_text in send_command(port, *words, password=password))
 
 
 def install_peer(install_directory: Path, name: str) -> Path:
@@ -139,8 +150,10 @@ def start_shardfence(store: Store, replica_count: int) -> None:
         options = {"SHARDFENCE_NODE_OPTS": setup.node_options}
         command = [setup.launcher, "server", "--node", name]
         store.server_pids.append(store.start_process(cpus, command, environment | options))
-    health_command = [str(setup.launcher), "health", "--cluster", str(cluster_path)]
-    wait_until("the cluster", lambda: subprocess.run(health_command, check=False, capture_output=True).returncode == 0)
+    # A hundred keys cover every shard.
+    probe = ["EXISTS", *(f"probe:{index}" for index in range(100))]
+    for resp_port in store.ports:
+        wait_for_reply(resp_port, ":0\r\n", *probe, password=store.password)
 
 
 def start_peer(store: Store, name: str, replica_count: int) -> None:
