@@ -16,6 +16,7 @@ BATCH_SIZE = 100
 VALUE = "v" * 256
 CLOSED_LOOP_CONNECTIONS = 48  # For each process, with one batch in flight on each.
 OPEN_LOOP_CONNECTIONS = 120  # Enough to exceed the 65,536 pending operations of a router, at 1,024 each.
+BLOCKED = "blocked sends"  # Counted beside the replies: the socket was full, so the router had stopped reading.
 MEMORY_LIMIT_MIB = 3072  # The 2 GiB heap, and the memory outside it that docs/operating/deployment.md lists.
 
 
@@ -53,6 +54,7 @@ async def drive_connection(
         begin_s, batch_count = time.monotonic(), 0
         while time.monotonic() < begin_s + duration_s:
             writer.write(batches[batch_count % len(batches)])
+            counts[BLOCKED] += writer.transport.get_write_buffer_size() > 0
             outstanding.put_nowait(True)
             batch_count += 1
             await writer.drain()
@@ -107,6 +109,15 @@ def overload_cluster(injector: Injector) -> None:
     )
     stops = [each for each in record.attempts if each.kind == "stop" and begin_s < each.begin_s and each.end_s < end_s]
     record.add_expectation("overload", "a stop returned ok", any(each.status == "ok" for each in stops), True)
+    blocked_count = counts.pop(BLOCKED, 0)
+    # Each write that was sent within the 30 s has one reply.
+    offered_rate = counts.total() / 30
+    record.add_expectation(
+        "overload",
+        f"the offered {offered_rate:.0f} writes/s were an overload, or a router stopped reading them",
+        offered_rate >= 1.8 * sustainable_rate or blocked_count > 0,
+        True,
+    )
     acknowledged_rate = counts["OK"] / (end_s - begin_s)
     record.add_expectation(
         "overload", "load was shed or slowed", counts["OVERLOADED"] > 0 or acknowledged_rate < 1.8 * sustainable_rate, True
