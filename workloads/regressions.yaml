@@ -6,6 +6,6 @@ phases:
   - {name: peak, balancer: false, duration: 6s, peak_concurrency: 4096}
   - {name: stopped, balancer: false, duration: 5s}
   - {name: rebalance, duration: 10s, compare_to: stopped}
-  - {name: moves-only, write_rate: 0, duration: 4s}
-  - {name: none, duration: 7s, stops: 25}
+  - {name: moves-only, write_rate: 0, duration: 4s, renew_imbalance: true}
+  - {name: none, duration: 7s, stops: 25, renew_imbalance: true}
   - {name: kill, fault: kill, duration: 9s, stops: 15}

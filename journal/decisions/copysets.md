@@ -56,6 +56,6 @@ One run on one machine, with 21 servers, 21 shards and 200 MiB of JSON rows, wit
 
 ## Not done
 
-- A new replica asks its shard's leader first, so a repair has 16 sources among 19 peers, and a busy source is not avoided.
+
 - No recipient takes over a slow one's queued replicas, and the time of the last tenth was not measured.
 - Existing shards are not regrouped. A cluster that has 30 copysets a server keeps them.

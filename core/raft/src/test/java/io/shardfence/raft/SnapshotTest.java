@@ -13,6 +13,7 @@ import io.shardfence.raft.log.RaftLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -345,6 +346,32 @@ class SnapshotTest {
         cluster.scheduler.waitUntil(() -> cluster.getReplica(1).getVoters().contains(3), 10 * TestCluster.TIMEOUT_MS);
 
         assertThat(cluster.getProbeCount(RaftProbe.SNAPSHOT_ABANDONED)).isEqualTo(2);
+    }
+
+    @Test
+    void newMembersOfGroupsWithOneLeaderUseDifferentSources() {
+        TestCluster cluster = new TestCluster(1, 4, TestCluster.TINY_OPTIONS);
+        List<Integer> groups = List.of(3, 4);
+        for (int group : groups) {
+            cluster.bootstrapGroup(group, List.of(1, 2));
+            cluster.startLoad(group, 5);
+        }
+        cluster.waitUntil(() -> groups.stream()
+                .allMatch(group -> cluster.getNode(1).isLeader(group)
+                        && cluster.getNode(1).getReplica(group).log.getBaseIndex() > 300));
+
+        for (int group : groups) {
+            cluster.getNode(group).host.getPacer().setRateLimit(1_000);
+            cluster.setTargetVoters(group, List.of(1, 2, group));
+        }
+
+        Supplier<List<Integer>> listSources = () -> groups.stream()
+                .flatMap(node -> cluster.getNode(node).host.describeRebuilds().stream())
+                .map(RebuildStatus::getSource)
+                .filter(source -> source != 0)
+                .toList();
+        cluster.waitUntil(() -> listSources.get().size() == 2);
+        assertThat(listSources.get()).containsExactlyInAnyOrder(1, 2);
     }
 
     /** The split keys arrive during the transfer, or long after an export's timeout. */

@@ -15,11 +15,13 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link StateStore} on a {@link FakeDisk}. It throws where a caller breaks the interface's contract. */
@@ -151,13 +153,33 @@ public final class FakeStateStore implements StateStore {
 
     /** It also fails now and then, as it does during a compaction. */
     @Override
-    public void ingestStoreFile(long tableId, Consumer<Boolean> onEnd) {
-        StateImage table = readTable(tableId);
-        boolean isRefused = table == null
-                || refusesStoreFiles
-                || image.hasRows(table.getRange())
-                || process.getRandom().nextInt(STORE_FILE_REFUSAL_ODDS) == 0;
-        ingestRows(tableId, isRefused ? null : table, null, onEnd);
+    public void ingestStoreFiles(List<Long> tableIds, Consumer<Boolean> onEnd) {
+        ingestTables(
+                tableIds,
+                table -> !refusesStoreFiles
+                        && !image.hasRows(table.getRange())
+                        && process.getRandom().nextInt(STORE_FILE_REFUSAL_ODDS) != 0,
+                onEnd);
+    }
+
+    @Override
+    public void ingestTables(List<Long> tableIds, Consumer<Boolean> onEnd) {
+        ingestTables(tableIds, table -> true, onEnd);
+    }
+
+    private void ingestTables(List<Long> tableIds, Predicate<StateImage> isAccepted, Consumer<Boolean> onEnd) {
+        List<StateImage> tables = tableIds.stream()
+                .map(this::readTable)
+                .filter(Objects::nonNull)
+                .filter(isAccepted)
+                .toList();
+        for (int index = 0; index < tableIds.size(); index++) {
+            ingestRows(
+                    tableIds.get(index),
+                    tables.size() == tableIds.size() ? tables.get(index) : null,
+                    null,
+                    index == tableIds.size() - 1 ? onEnd : succeeded -> {});
+        }
     }
 
     /** Delays the split keys of each later checkpoint, as a store with many files does. */

@@ -2,6 +2,7 @@ package io.shardfence.protocol.env;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -11,6 +12,9 @@ import java.util.function.LongConsumer;
  * of the committed batches, no shorter than the last durable {@link #flush} covered, and no uncommitted write.
  */
 public interface StateStore extends KeyValueStore {
+    /** The most files of one ingestion. */
+    int MAX_INGESTED_FILE_COUNT = 16;
+
     /** Ends an atomic batch, which may become durable at any later moment. */
     void commit();
 
@@ -34,10 +38,16 @@ public interface StateStore extends KeyValueStore {
     void archiveRange(KeyRange range, String name);
 
     /**
-     * As {@link #ingestTable}, for the {@link StoreFiles.Export#base} of another store. It fails while this store has any trace of a key
-     * in the file's range, or is compacting there. The store removes the traces of deleted keys by itself, so a later call may succeed.
+     * As {@link #ingestTables}, for {@link StoreFiles.Export#base} files of another store. It fails while this store has any trace of a key
+     * in a file's range, or is compacting there. The store removes the traces of deleted keys by itself, so a later call may succeed.
      */
-    void ingestStoreFile(long tableId, Consumer<Boolean> onEnd);
+    void ingestStoreFiles(List<Long> tableIds, Consumer<Boolean> onEnd);
+
+    /**
+     * As {@link #ingestTable}, for files with ascending, disjoint ranges, which succeed or fail together. The exception to atomicity spans
+     * them all. An ingestion's cost grows with the store's file count, and hardly with its own.
+     */
+    void ingestTables(List<Long> tableIds, Consumer<Boolean> onEnd);
 
     /** Returns the checkpoints of earlier processes by their labels. It is called once, and the caller closes them. */
     Map<ByteString, StoreSnapshot> recoverCheckpoints();

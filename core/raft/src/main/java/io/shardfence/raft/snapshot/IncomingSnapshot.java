@@ -1,6 +1,7 @@
 package io.shardfence.raft.snapshot;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.protocol.env.StateStore;
 import io.shardfence.protocol.wire.RaftRebuild;
 import io.shardfence.protocol.wire.RaftSnapshotPage;
 import io.shardfence.protocol.wire.RaftSnapshotPull;
@@ -17,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches the table files of one snapshot, and ingests them in key order. The old state must be durably discarded. */
@@ -182,10 +184,17 @@ final class IncomingSnapshot {
 
     /** The later files could hold the space that {@code first} needs, and the sender exports them again with it. */
     private void discardFrom(ArrivingTable first) {
+        boolean hasOutdatedRows = false;
         while (tables.contains(first)) {
-            tables.removeLast().deleteFiles();
+            ArrivingTable table = tables.removeLast();
+            hasOutdatedRows |= table.hasIngestedStoreFile();
+            table.deleteFiles();
         }
-        first.deleteIngestedRows();
+        // The page that replaces one may lack the deletions of the outdated rows in a store's file.
+        if (hasOutdatedRows) {
+            host.hitProbe(RaftProbe.STORE_FILE_DISCARDED);
+            host.stateStore.deleteRange(first.table.getStartKey().toByteArray(), endKey.toByteArray());
+        }
     }
 
     private long getWriteBudgetBytes() {
@@ -210,8 +219,48 @@ final class IncomingSnapshot {
             sendPull();
         }
         if (!tables.isEmpty() && !host.stateStore.isWriteStalled()) {
-            tables.getFirst().ingestIfFetched();
+            ingestFetchedFiles();
         }
+    }
+
+    /** Takes the next file of each leading page that is as far as the first. So calls grow if the store is slower than the link. */
+    private void ingestFetchedFiles() {
+        ArrivingTable first = tables.getFirst();
+        List<ArrivingTable> batch = tables.stream()
+                .takeWhile(table -> table.isReadyForIngestion() && table.awaitsStoreFile() == first.awaitsStoreFile())
+                .limit(first.hasFailedInBatch ? 1 : StateStore.MAX_INGESTED_FILE_COUNT)
+                .toList();
+        if (batch.isEmpty()) {
+            return;
+        }
+        List<Long> ids = batch.stream().map(ArrivingTable::beginIngestion).toList();
+        Consumer<Boolean> onEnd = succeeded -> onIngestionEnd(batch, succeeded);
+        if (first.awaitsStoreFile()) {
+            host.stateStore.ingestStoreFiles(ids, onEnd);
+        } else {
+            host.stateStore.ingestTables(ids, onEnd);
+        }
+    }
+
+    /** A discarded table's file is deleted already, which at worst has made its ingestion fail. */
+    private void onIngestionEnd(List<ArrivingTable> batch, boolean succeeded) {
+        List<ArrivingTable> remaining = batch.stream().filter(tables::contains).toList();
+        remaining.forEach(table -> table.ingesting = false);
+        if (remaining.isEmpty()) {
+            return;
+        } else if (succeeded) {
+            remaining.forEach(ArrivingTable::onFileIngested);
+            noSpaceUntilMs = host.getNowMs() < noSpaceUntilMs ? noSpaceUntilMs : Long.MIN_VALUE;
+        } else if (batch.size() > 1) {
+            remaining.forEach(table -> table.hasFailedInBatch = true);
+        } else {
+            batch.get(0).onIngestionFailed();
+            return;
+        }
+        if (succeeded && batch.size() > 1) {
+            host.hitProbe(RaftProbe.SNAPSHOT_FILES_INGESTED_TOGETHER);
+        }
+        ingestTables();
     }
 
     private void sendPull() {
@@ -235,6 +284,8 @@ final class IncomingSnapshot {
         final List<ArrivingFile> files = new ArrayList<>();
         int ingestedFileCount;
         boolean ingesting;
+        /** Its files are then ingested alone, which shows the one that has failed. */
+        boolean hasFailedInBatch;
         /** When the store first refused the file, and when it may get it again. */
         long firstRefusalMs = Long.MAX_VALUE;
 
@@ -271,25 +322,18 @@ final class IncomingSnapshot {
                     .orElse(null);
         }
 
-        void ingestIfFetched() {
-            if (findRunningFetch() != null || ingesting || host.getNowMs() < nextIngestionMs) {
-                return;
-            }
-            ingesting = true;
-            long id = files.get(ingestedFileCount).description.getId();
-            if (awaitsStoreFile()) {
-                host.stateStore.ingestStoreFile(id, this::onIngestionEnd);
-            } else {
-                host.stateStore.ingestTable(id, null, this::onIngestionEnd);
-            }
+        boolean isReadyForIngestion() {
+            return !isStored() && findRunningFetch() == null && !ingesting && host.getNowMs() >= nextIngestionMs;
         }
 
-        /** The page that replaces this one may lack the deletions of the outdated rows in a store's file. */
-        void deleteIngestedRows() {
-            if (table.getIsStoreFile() && (ingesting || ingestedFileCount > 0)) {
-                host.hitProbe(RaftProbe.STORE_FILE_DISCARDED);
-                host.stateStore.deleteRange(table.getStartKey().toByteArray(), endKey.toByteArray());
-            }
+        /** Returns the id of the next file. */
+        long beginIngestion() {
+            ingesting = true;
+            return files.get(ingestedFileCount).description.getId();
+        }
+
+        boolean hasIngestedStoreFile() {
+            return table.getIsStoreFile() && (ingesting || ingestedFileCount > 0);
         }
 
         void deleteFiles() {
@@ -304,21 +348,16 @@ final class IncomingSnapshot {
             return table.getIsStoreFile() && ingestedFileCount == 0;
         }
 
-        /** A discarded table's file is deleted already, which at worst has made its ingestion fail. */
-        private void onIngestionEnd(boolean succeeded) {
-            if (!tables.contains(this)) {
-                return;
+        private void onFileIngested() {
+            if (awaitsStoreFile()) {
+                host.hitProbe(RaftProbe.STORE_FILE_INGESTED);
             }
-            ingesting = false;
+            files.get(ingestedFileCount++).delete();
+        }
+
+        private void onIngestionFailed() {
             long nowMs = host.getNowMs();
-            if (succeeded) {
-                if (awaitsStoreFile()) {
-                    host.hitProbe(RaftProbe.STORE_FILE_INGESTED);
-                }
-                files.get(ingestedFileCount++).delete();
-                noSpaceUntilMs = nowMs < noSpaceUntilMs ? noSpaceUntilMs : Long.MIN_VALUE;
-                ingestTables();
-            } else if (awaitsStoreFile() && nowMs - REFUSAL_TIMEOUT_MS < firstRefusalMs) {
+            if (awaitsStoreFile() && nowMs - REFUSAL_TIMEOUT_MS < firstRefusalMs) {
                 firstRefusalMs = Math.min(firstRefusalMs, nowMs);
                 nextIngestionMs = nowMs + REFUSAL_RETRY_DELAY_MS;
             } else {

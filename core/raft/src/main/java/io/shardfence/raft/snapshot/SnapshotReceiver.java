@@ -14,6 +14,7 @@ import io.shardfence.raft.log.StorageFormat;
 import io.shardfence.raft.replication.Applier;
 import io.shardfence.raft.replication.RebuildProgress;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,9 @@ public final class SnapshotReceiver implements RebuildProgress {
 
     private boolean replacingLog;
     private int attemptCount;
+    /** Of the requested source. It rises with each round of refusals, so the least busy source accepts. */
+    private int maxActiveTransferCount;
+
     private int silentSource;
     private long silentSourceExpiryMs = Long.MIN_VALUE;
     private long requestStartMs;
@@ -293,7 +297,15 @@ public final class SnapshotReceiver implements RebuildProgress {
             // A source that refuses while it verifies its rows gives that up if it is not asked again soon.
             sources = sources.stream().filter(node -> node != silentSource).toList();
         }
+        if (purpose == Purpose.FETCH_ROWS) {
+            // A copy of the voter that leaves must be compared with a third replica too.
+            sources = sources.stream()
+                    .sorted(Comparator.comparing(
+                            node -> !group.getTarget().voters().contains(node)))
+                    .toList();
+        }
         if (!sources.isEmpty()) {
+            maxActiveTransferCount = purpose == Purpose.FETCH_ROWS ? attemptCount / sources.size() : Integer.MAX_VALUE;
             phase = Phase.REQUESTING;
             record = RaftRebuild.newBuilder()
                     .setReason(getReason())
@@ -333,6 +345,7 @@ public final class SnapshotReceiver implements RebuildProgress {
                                     .setRequiresVerifiedSource(
                                             purpose == Purpose.REPLACE_ROWS || purpose == Purpose.PROVE_COPY)
                                     .setRequiresRecoveredSource(purpose == Purpose.PROVE_COPY)
+                                    .setMaxActiveTransferCount(maxActiveTransferCount)
                                     .setMaxRowByteCount(getMaxRowByteCount())));
         }
     }

@@ -118,7 +118,13 @@ public final class SnapshotSender {
                                         .filter(other ->
                                                 other.getSnapshotSender().isActive())
                                         .count()
-                                < MAX_ACTIVE_GROUPS_PER_HOST);
+                                <= getMaxActiveTransferCount(open));
+    }
+
+    private int getMaxActiveTransferCount(RaftSnapshotOpen open) {
+        return open.hasMaxActiveTransferCount() && group.getApplier().getRowByteCount() > host.budget.tableBytes()
+                ? Math.min(open.getMaxActiveTransferCount(), MAX_ACTIVE_GROUPS_PER_HOST - 1)
+                : MAX_ACTIVE_GROUPS_PER_HOST - 1;
     }
 
     /** Such a request is from {@code IntactCopies}, which declines the offer. Any number of them share one flush. */

@@ -17,7 +17,9 @@ import java.util.stream.IntStream;
  * range is read in slices, on several of the store's threads.
  */
 public final class RangeScan implements AutoCloseable {
-    private static final int SLICE_COUNT = 8;
+    /** A multiple of the usual thread counts, so that none idles during the last slices. */
+    private static final int SLICE_COUNT = 12;
+
     private static final int MAX_CUT_EXTENT_COUNT = 4 * SLICE_COUNT;
 
     private final StoreSnapshot snapshot;

@@ -234,8 +234,21 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
 
     @Override
     public void ingestTable(long tableId, @Nullable FailureRecord failureRecord, Consumer<Boolean> onEnd) {
-        Ingestion ingestion =
-                overlay.addIngestion(tableFiles.getPath(tableId), failureRecord, database::readTableRange);
+        ingestTables(List.of(tableId), failureRecord, onEnd);
+    }
+
+    @Override
+    public void ingestTables(List<Long> tableIds, Consumer<Boolean> onEnd) {
+        ingestTables(tableIds, null, onEnd);
+    }
+
+    private Ingestion addIngestion(List<Long> tableIds, @Nullable FailureRecord failureRecord) {
+        return overlay.addIngestion(
+                tableIds.stream().map(tableFiles::getPath).toList(), failureRecord, database::readTableRange);
+    }
+
+    private void ingestTables(List<Long> tableIds, @Nullable FailureRecord failureRecord, Consumer<Boolean> onEnd) {
+        Ingestion ingestion = addIngestion(tableIds, failureRecord);
         // RocksDB syncs the file and the manifest before an ingestion returns.
         submitAfterWrites(() -> threads.runOnLogicThread(() -> onEnd.accept(ingestion.hasSucceeded())));
     }
@@ -261,8 +274,8 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     }
 
     @Override
-    public void ingestStoreFile(long tableId, Consumer<Boolean> onEnd) {
-        Ingestion ingestion = overlay.addIngestion(tableFiles.getPath(tableId), null, database::readTableRange);
+    public void ingestStoreFiles(List<Long> tableIds, Consumer<Boolean> onEnd) {
+        Ingestion ingestion = addIngestion(tableIds, null);
         ingestion.markStoreFile();
         submitAfterWrites(() -> {
             if (!ingestion.hasSucceeded()) {

@@ -220,6 +220,13 @@ class ReplacedStoresTest {
     }
 
     @Test
+    void startLinksNoFileThatTheManifestNames() {
+        assertThat(readValueWithStartupLinks()).isEqualTo("value 2");
+
+        assertThat(path.resolve("state/startup-links")).doesNotExist();
+    }
+
+    @Test
     void discardedStoresOutlastRestartsUntilTheirDeletion() throws IOException {
         ReplacedStores stores = new ReplacedStores(path);
         stores.requestReplacement(false);

@@ -382,14 +382,15 @@ class RocksStateStoreTest {
         assertIngestionFails(table -> Files.createDirectories(directory.resolve("state/ingestion.link/child")));
     }
 
-    @Test
-    void ingestedTableThatRocksDbDeletedIsRestoredFromItsLink() throws IOException {
-        Files.move(ingestTableAndClose(), directory.resolve("state/ingestion.link"));
+    @ParameterizedTest
+    @ValueSource(strings = {"state/ingestion.link", "state/ingestion.link.15"})
+    void ingestedTableThatRocksDbDeletedIsRestoredFromItsLink(String link) throws IOException {
+        Files.move(ingestTableAndClose(), directory.resolve(link));
 
         try (StoreDriver driver = openStore()) {
             assertThat(driver.countRows(StoreDriver.createRange(1, 0, 500))).isEqualTo(500);
         }
-        assertThat(directory.resolve("state/ingestion.link")).doesNotExist();
+        assertThat(directory.resolve(link)).doesNotExist();
     }
 
     @Test

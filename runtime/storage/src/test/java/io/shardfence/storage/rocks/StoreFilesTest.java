@@ -23,8 +23,10 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -219,13 +221,46 @@ class StoreFilesTest {
     }
 
     @Test
+    void filesOfOneCallAreRefusedOrIngestedTogether() {
+        for (int row = 0; row < ROW_COUNT; row += 50) {
+            putRow(row, new byte[] {2});
+        }
+        source.flush();
+        recipient.store.put(createKey(ROW_COUNT - 1), new byte[] {1});
+        recipient.flush();
+        try (StoreSnapshot checkpoint = openCheckpoint()) {
+            List<StoreFiles.Export> exports = listParts(checkpoint).stream()
+                    .map(part -> exportFiles(checkpoint, part))
+                    .filter(Objects::nonNull)
+                    .toList();
+            List<Long> baseIds =
+                    exports.stream().map(export -> receiveFile(export.base())).toList();
+            List<Long> changeIds = exports.stream()
+                    .map(export -> receiveFile(export.changes()))
+                    .toList();
+            BooleanSupplier ingestBases =
+                    () -> recipient.<Boolean>waitForResult(onEnd -> recipient.store.ingestStoreFiles(baseIds, onEnd));
+            assertThat(baseIds).hasSizeGreaterThan(2);
+            assertThat(ingestBases.getAsBoolean()).isFalse();
+            assertThat(recipient.countRows(RANGE)).isOne();
+
+            recipient.deleteRange(RANGE);
+            recipient.flush();
+            recipient.pollUntil(ingestBases);
+            assertThat(recipient.<Boolean>waitForResult(onEnd -> recipient.store.ingestTables(changeIds, onEnd)))
+                    .isTrue();
+        }
+        checkRecipient();
+    }
+
+    @Test
     void fileIsRefusedWhileItsRangeHasARowAndAcceptedOnceThatIsDeleted() {
         recipient.store.put(createKey(5), new byte[] {1});
         recipient.flush();
         try (StoreSnapshot checkpoint = openCheckpoint()) {
             long id = receiveFile(
                     exportFiles(checkpoint, listParts(checkpoint).get(0)).base());
-            assertThat(recipient.<Boolean>waitForResult(onEnd -> recipient.store.ingestStoreFile(id, onEnd)))
+            assertThat(recipient.<Boolean>waitForResult(onEnd -> recipient.store.ingestStoreFiles(List.of(id), onEnd)))
                     .isFalse();
         }
         assertThat(recipient.store.get(createKey(5))).containsExactly(1);
@@ -424,8 +459,8 @@ class StoreFilesTest {
             if (files != null) {
                 filePartCount++;
                 long id = receiveFile(files.base());
-                recipient.pollUntil(
-                        () -> recipient.<Boolean>waitForResult(onEnd -> recipient.store.ingestStoreFile(id, onEnd)));
+                recipient.pollUntil(() -> recipient.<Boolean>waitForResult(
+                        onEnd -> recipient.store.ingestStoreFiles(List.of(id), onEnd)));
                 if (files.changes() != null) {
                     ingestTable(files.changes());
                 }

@@ -71,7 +71,7 @@ public final class StateDatabase {
     public final MoveActivity moves;
     public final Level0Compactions level0Compactions;
     public final CompactionPriority compactionPriority;
-    public final IngestionLink ingestionLink;
+    public final IngestionLinks ingestionLinks;
     public final TableNumbers tableNumbers;
     public final MarkFiles marks;
     public final RocksDB rocks;
@@ -131,7 +131,7 @@ public final class StateDatabase {
                 .setParanoidChecks(false)
                 .setListeners(List.of(
                         instance.registerResource(listener), level0Compactions, compactionPriority, tableNumbers));
-        ingestionLink = IngestionLink.forDirectory(directory);
+        ingestionLinks = new IngestionLinks(directory);
         restoreIngestedTable();
         rocks = instance.openDatabase();
         checkTableFiles();
@@ -219,7 +219,7 @@ public final class StateDatabase {
 
     private void restoreIngestedTable() {
         try {
-            ingestionLink.restoreMissingTable(instance.getOptions(), this::readTableRange);
+            ingestionLinks.restoreMissingTables(instance.getOptions(), this::readTableRange);
         } catch (RocksDBException e) {
             throw instance.createError("open", e);
         } catch (IOException e) {

@@ -38,6 +38,7 @@ public final class StoreThreads {
     public final Pool reclaimer = new Pool("reclaim", 1);
     public final Pool compactor = new Pool("compact", 1);
     public final Pool renewer = new Pool("renew", 1);
+    public final Pool linker = new Pool("link", 1);
     public final Pool checkpointer = new Pool("checkpoint", 1);
     public final Pool monitor = new Pool("monitor", 1);
 
@@ -131,6 +132,7 @@ public final class StoreThreads {
                 reclaimer,
                 compactor,
                 renewer,
+                linker,
                 checkpointer,
                 monitor);
         pools.forEach(pool -> pool.executor.shutdownNow());

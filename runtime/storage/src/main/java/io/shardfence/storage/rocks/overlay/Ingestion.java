@@ -13,12 +13,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The ingestion of a table file. The logic thread cannot read the file, so a read that may concern it asks for its key
+ * The ingestion of one or more ascending table files. The logic thread cannot read them, so a read that may concern them asks for their key
  * range on another thread, and waits only if its key lies within.
  */
 public final class Ingestion implements Write {
     private final long index;
-    private final Path path;
+    private final List<Path> paths;
     private final @Nullable FailureRecord failureRecord;
     private final Function<Path, Optional<KeyRange>> rangeReader;
     private final CompletableFuture<Optional<KeyRange>> range = new CompletableFuture<>();
@@ -27,11 +27,11 @@ public final class Ingestion implements Write {
 
     Ingestion(
             long index,
-            Path path,
+            List<Path> paths,
             @Nullable FailureRecord failureRecord,
             Function<Path, Optional<KeyRange>> rangeReader) {
         this.index = index;
-        this.path = path;
+        this.paths = paths;
         this.failureRecord = failureRecord;
         this.rangeReader = rangeReader;
     }
@@ -50,8 +50,8 @@ public final class Ingestion implements Write {
         return storeFile;
     }
 
-    public Path getPath() {
-        return path;
+    public List<Path> getPaths() {
+        return paths;
     }
 
     /** Returns the write that stands in for this one if it fails. */
@@ -59,7 +59,7 @@ public final class Ingestion implements Write {
         return Optional.ofNullable(failureRecord).map(record -> new Write.Point(index, record.key(), record.value()));
     }
 
-    /** Returns nothing if the file is unreadable. The first call reads it, at the latest on the writer thread. */
+    /** Returns nothing if a file is unreadable. The first call reads it, at the latest on the writer thread. */
     public Optional<KeyRange> loadRange() {
         if (!range.isDone()) {
             readRange();
@@ -106,7 +106,15 @@ public final class Ingestion implements Write {
 
     private synchronized void readRange() {
         if (!range.isDone()) {
-            range.complete(rangeReader.apply(path));
+            List<KeyRange> ranges = paths.stream()
+                    .flatMap(path -> rangeReader.apply(path).stream())
+                    .toList();
+            range.complete(
+                    ranges.size() < paths.size()
+                            ? Optional.empty()
+                            : Optional.of(new KeyRange(
+                                    ranges.get(0).start(),
+                                    ranges.get(ranges.size() - 1).end())));
         }
     }
 

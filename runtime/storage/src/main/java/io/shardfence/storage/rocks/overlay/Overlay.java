@@ -58,8 +58,8 @@ public final class Overlay {
     }
 
     public Ingestion addIngestion(
-            Path path, @Nullable FailureRecord failureRecord, Function<Path, Optional<KeyRange>> rangeReader) {
-        Ingestion ingestion = new Ingestion(nextIndex, path, failureRecord, rangeReader);
+            List<Path> paths, @Nullable FailureRecord failureRecord, Function<Path, Optional<KeyRange>> rangeReader) {
+        Ingestion ingestion = new Ingestion(nextIndex, paths, failureRecord, rangeReader);
         addWrite(ingestion, 0);
         ingestions.add(ingestion);
         publishedIngestions = List.copyOf(ingestions);

@@ -5,10 +5,7 @@ import io.shardfence.config.DurableFiles;
 import io.shardfence.protocol.env.DiskUsage;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.StoreSnapshot;
-import io.shardfence.storage.rocks.database.StateDatabase;
-import io.shardfence.storage.rocks.database.StoreRecord;
 import io.shardfence.storage.rocks.database.StoreThreads;
-import io.shardfence.storage.rocks.view.PreservedRows;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,8 +23,6 @@ import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
-import org.rocksdb.Checkpoint;
-import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,45 +62,45 @@ public final class Checkpoints {
 
     /** Runs on the writer thread, with empty memtables. */
     public void createCheckpoint(Path directory, KeyRange range, ByteString label) {
-        StateDatabase database = context.database();
-        runOrLog("create", directory, () -> {
-            DurableFiles.createDirectories(root);
-            try (Checkpoint checkpoint = Checkpoint.create(database.rocks)) {
-                checkpoint.createCheckpoint(directory.toString());
-            }
-            context.threads().checkpointer.submit(() -> completeCheckpoint(directory, range, label));
-        });
+        linkCheckpoint(directory, range);
+        runAfterLinking(() -> completeCheckpoint(directory, range, label));
     }
 
-    /** As {@link #createCheckpoint}, but beside the store, where nothing deletes it. */
+    /** As {@link #createCheckpoint}, but beside the store, where nothing deletes it. It returns once the files are durable. */
     public void createArchive(KeyRange range, String name) {
-        Path archives = context.database().directory.resolveSibling("diverged");
-        Path directory = archives.resolve(name);
-        if (Files.exists(directory)) {
-            return;
+        Path directory = context.database().directory.resolveSibling("diverged").resolve(name);
+        if (!Files.exists(directory)) {
+            runOrLog("create", directory, () -> {
+                new CheckpointBuilder(context.database()).writeCheckpoint(directory, range);
+                LOG.warn("the discarded rows stay in {} until an operator deletes it", directory);
+            });
         }
-        runOrLog("create", directory, () -> {
-            DurableFiles.createDirectories(archives);
-            try (Checkpoint checkpoint = Checkpoint.create(context.database().rocks)) {
-                checkpoint.createCheckpoint(directory.toString());
-            }
-            LOG.warn("the discarded rows stay in {} until an operator deletes it", directory);
-            context.threads()
-                    .checkpointer
-                    .submit(() -> runOrLog("complete", directory, () -> unlinkUnneededTables(directory, range)));
-        });
     }
 
     /** Must follow the submission of {@link #createCheckpoint}, whose end it awaits. */
     public CheckpointFiles openFiles(Path directory, KeyRange range) {
         CheckpointFiles files = new CheckpointFiles(context, directory, range);
-        context.threads().writer.submit(() -> context.threads().checkpointer.submit(files::loadLayout));
+        context.threads().writer.submit(() -> runAfterLinking(files::loadLayout));
         return files;
     }
 
-    /** Any thread may call it. It passes through the writer thread, so that it follows the creation. */
+    /** Any thread may call it. It passes through the threads of the creation, so that it follows that. */
     public void scheduleDeletion(Path directory) {
-        context.threads().writer.submit(() -> context.threads().checkpointer.submit(() -> deleteCheckpoint(directory)));
+        context.threads().writer.submit(() -> runAfterLinking(() -> deleteCheckpoint(directory)));
+    }
+
+    /** The checkpointer thread may wait for free space, which the store cannot make until the links exist. */
+    private void linkCheckpoint(Path directory, KeyRange range) {
+        runOrLog("create", directory, () -> {
+            CheckpointBuilder builder = new CheckpointBuilder(context.database());
+            context.threads()
+                    .linker
+                    .submit(() -> runOrLog("create", directory, () -> builder.writeCheckpoint(directory, range)));
+        });
+    }
+
+    private void runAfterLinking(StoreThreads.Task task) {
+        context.threads().linker.submit(() -> context.threads().checkpointer.submit(task));
     }
 
     /** Must precede the first {@link #createCheckpoint}. */
@@ -144,20 +139,8 @@ public final class Checkpoints {
     private void completeCheckpoint(Path directory, KeyRange range, ByteString label) {
         directories.add(directory);
         runOrLog("complete", directory, () -> {
-            unlinkUnneededTables(directory, range);
             DurableFiles.replaceFile(directory.resolve(DESCRIPTION_FILE), encodeDescription(directory, range, label));
         });
-    }
-
-    private void unlinkUnneededTables(Path directory, KeyRange range) throws RocksDBException {
-        try (RocksDB checkpoint = RocksDB.open(context.database().checkpointOptions, directory.toString())) {
-            byte[] recordEnd =
-                    KeyRange.createClosed(StoreRecord.KEY, StoreRecord.KEY).end();
-            checkpoint.deleteFilesInRanges(
-                    checkpoint.getDefaultColumnFamily(),
-                    List.of(recordEnd, range.start(), range.end(), PreservedRows.FIRST_RESERVED_KEY),
-                    false);
-        }
     }
 
     private void recoverCheckpoint(Path directory, Map<ByteString, StoreSnapshot> snapshots) throws IOException {

@@ -275,7 +275,7 @@ public final class StoreWriter {
 
     /** An ingestion cannot be part of a batch, so it precedes its batch, together with the earlier writes of its range. */
     private boolean ingestTable(Ingestion ingestion, KeyRange range) throws RocksDBException, IOException {
-        Path table = ingestion.getPath();
+        List<Path> tables = ingestion.getPaths();
         List<Write> earlierWrites = extractStagedWrites(range);
         if (!earlierWrites.isEmpty()) {
             writeBatch(earlierWrites);
@@ -291,10 +291,11 @@ public final class StoreWriter {
         awaitLevel0Compaction();
         database.moves.recordActivity();
         views.recordRange(range);
-        monitor.recordIngestion(table.toFile().length());
+        monitor.recordIngestion(
+                tables.stream().mapToLong(table -> table.toFile().length()).sum());
         try {
-            retryWhileDiskIsFull(() -> database.ingestionLink.createLink(table));
-            retryWhileDiskIsFull(() -> ingestAfterNeededFlush(ingestion.isStoreFile()));
+            retryWhileDiskIsFull(() -> database.ingestionLinks.createLinks(tables));
+            retryWhileDiskIsFull(() -> ingestAfterNeededFlush(tables.size(), ingestion.isStoreFile()));
             ManifestMarker.writeMarker(database.directory);
             return true;
         } catch (RocksDBException | IOException e) {
@@ -302,12 +303,12 @@ public final class StoreWriter {
                     && e instanceof RocksDBException error
                     && StateDatabase.hasCode(error, Status.Code.InvalidArgument)) {
                 // RocksDB has refused the file before it wrote the manifest.
-                database.ingestionLink.deleteLink();
+                database.ingestionLinks.deleteLinks();
                 return false;
             }
             // If the cause lies in the database and not in the file, its next write or flush fails too.
             LoggerFactory.getLogger(StoreWriter.class)
-                    .warn("cannot ingest the received file {}: {}", table, e.toString());
+                    .warn("cannot ingest the received files {}: {}", tables, e.toString());
             if (e instanceof RocksDBException) {
                 discardFailedIngestion();
             }
@@ -319,19 +320,19 @@ public final class StoreWriter {
     private void discardFailedIngestion() throws RocksDBException, IOException {
         writeBatch(List.of(new Write.Point(0, PreservedRows.FIRST_RESERVED_KEY, null)));
         flusher.flushAndWait();
-        database.ingestionLink.deleteLink();
+        database.ingestionLinks.deleteLinks();
     }
 
-    private void ingestAfterNeededFlush(boolean isStoreFile) throws RocksDBException {
+    private void ingestAfterNeededFlush(int fileCount, boolean isStoreFile) throws RocksDBException {
         try {
-            ingestLink(isStoreFile ? storeFileOptions : ingestionOptions);
+            ingestLinks(fileCount, isStoreFile ? storeFileOptions : ingestionOptions);
         } catch (RocksDBException e) {
             if (isStoreFile || !StateDatabase.hasCode(e, Status.Code.InvalidArgument)) {
                 throw e;
             }
             // The memtable overlaps the file.
             flusher.flushAndWait();
-            ingestLink(ingestionOptions);
+            ingestLinks(fileCount, ingestionOptions);
         }
     }
 
@@ -363,8 +364,8 @@ public final class StoreWriter {
     }
 
     /** RocksDB removes the name that it is given, and the file's owner still needs its own. */
-    private void ingestLink(IngestExternalFileOptions options) throws RocksDBException {
-        database.rocks.ingestExternalFile(List.of(database.ingestionLink.path().toString()), options);
+    private void ingestLinks(int fileCount, IngestExternalFileOptions options) throws RocksDBException {
+        database.rocks.ingestExternalFile(database.ingestionLinks.listPaths(fileCount), options);
     }
 
     /** Removes the parts of the staged writes that lie within {@code range}, and returns them. */
