@@ -1,1 +1,1 @@
-"""The main job on separate machines: see the manual's page on scaling."""
+"""The main job on separate machines: see docs/performance.md."""
