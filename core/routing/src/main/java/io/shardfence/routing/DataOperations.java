@@ -3,9 +3,7 @@ package io.shardfence.routing;
 import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
 import io.shardfence.client.DataResult.Status;
-import io.shardfence.protocol.Disputes;
 import io.shardfence.protocol.Limits;
-import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.Transactions;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.Scheduler.Cancellable;
@@ -29,7 +27,7 @@ import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Retries reads and writes under one session, following the exactly-once rules of {@code data.proto}. */
-final class DataOperations {
+final class DataOperations implements RefusalHandler.Operations {
     static final int MAX_PENDING_OPERATIONS = 1 << 16;
     static final int MAX_PENDING_BYTES = 64 << 20;
 
@@ -40,29 +38,14 @@ final class DataOperations {
     private static final long LOCAL_PAUSE_MS = 100;
     /** A shard holds an operation on a frozen chunk for up to 1 s before it replies. */
     private static final long SHARD_QUEUE_ALLOWANCE_MS = 1_200;
-    /** The time that the refusal of a slowed write, or its commit, may need to arrive. */
-    private static final long REPLY_ALLOWANCE_MS = 400;
     /** The slowest supported link, 10 Mbit/s. */
     private static final int MIN_BYTES_PER_MS = 1_250;
 
     /** Covers the transport's reconnect backoff, after which it reports an attempt as unsent. */
     private static final long CONNECT_ALLOWANCE_MS = 100;
 
-    private static final long COMMIT_ALLOWANCE_MS = 100;
-
     private static final long WATCH_INTERVAL_MS = 1_000;
     private static final int MAX_TIMEOUT_DOUBLINGS = 3;
-    private static final int MAX_OVERLOAD_RETRIES = 3;
-    private static final long OVERLOAD_BACKOFF_MS = 20;
-    private static final String FORGOTTEN_CAUSE = "can no longer tell whether an attempt was applied";
-    private static final String OVERTAKEN_CAUSE =
-            "may have a write of the key that began after this client closed its output; end a script with QUIT instead";
-    private static final String UNVERIFIED_CAUSE =
-            "is on unverified servers, which after a start of all nodes wait for the coordinators";
-    private static final String UNPROVED_CAUSE =
-            "may have a later write of the key, and the router has no proof that this client is still connected";
-    private static final String SLOWED_CAUSE =
-            "slows the writes to this chunk, which changes faster than it is copied; raise the job's throttle or --server-rate";
     private static final DataResult SHED_RESULT =
             DataResult.createFailure(Status.OVERLOADED, "the key's server cannot keep up");
 
@@ -72,7 +55,9 @@ final class DataOperations {
     private final PeerHealth health;
     private final long restoreToken;
     private final RequestBatcher batcher;
+    private final WriteProofs proofs;
     private final WriteConfirmations confirmations;
+    private final RefusalHandler refusals;
     private final Int2LongLinkedOpenHashMap nextWatchTimesMs = new Int2LongLinkedOpenHashMap();
     private final AdmissionLimit admissionLimit = new AdmissionLimit();
     private final SendWindows windows = new SendWindows(this::startOperation, admissionLimit);
@@ -96,7 +81,9 @@ final class DataOperations {
         this.health = health;
         this.restoreToken = restoreToken;
         this.batcher = new RequestBatcher(env);
-        this.confirmations = new WriteConfirmations(env.scheduler(), batcher, this::onConfirmationRequest);
+        this.proofs = new WriteProofs(env, batcher, this::findOperation, this::cancelOperation);
+        this.confirmations = new WriteConfirmations(env.scheduler(), batcher, proofs::onConfirmationRequest);
+        this.refusals = new RefusalHandler(env, routes, leaders, restoreToken, this);
         this.abandonedWrites = new AbandonedWrites(batcher);
         this.session = env.random().nextLong();
     }
@@ -268,55 +255,6 @@ final class DataOperations {
         return write.getSession() == session ? pending.get(write.getSequence()) : null;
     }
 
-    private void onConfirmationRequest(WriteId write, int node) {
-        PendingOperation operation = findOperation(write);
-        if (operation == null) {
-            env.tracer().hitProbe(ClientProbe.ABANDONED_WRITE_NOT_CONFIRMED);
-        } else if (operation.caller.isProvisionallyAbandoned()) {
-            if (operation.attempt == 1 && !operation.hasShardConflict) {
-                operation.hasShardConflict = true;
-                operation.isUnconfirmed = true;
-            }
-            operation.pendingProofCount++;
-            int attempt = operation.attempt;
-            // The task must not keep the operation's value in memory.
-            operation.caller.runAfterProof(() -> onProof(write, attempt, node));
-        } else {
-            confirmIfAwaited(write, node);
-        }
-    }
-
-    /** A later attempt gets a request of its own. The shard's silence counts only from the confirmation. */
-    private void onProof(WriteId write, int attempt, int node) {
-        PendingOperation operation = findOperation(write);
-        if (operation == null) {
-            return;
-        }
-        operation.pendingProofCount--;
-        long nowMs = env.scheduler().getNowMs();
-        if (operation.isUnconfirmed && operation.deadlineMs - nowMs < COMMIT_ALLOWANCE_MS) {
-            // The write would probably still be in flight at its deadline, and so end UNKNOWN.
-            operation.failureCause = UNPROVED_CAUSE;
-            operation.cancelled = true;
-        } else if (operation.attempt == attempt) {
-            operation.sentMs = nowMs;
-            confirmIfAwaited(write, node);
-        }
-    }
-
-    private void confirmIfAwaited(WriteId write, int node) {
-        PendingOperation operation = findOperation(write);
-        if (operation != null && operation.isAbandoned()) {
-            cancelOperation(operation);
-        }
-        if (operation != null && operation.isAwaited(env.scheduler().getNowMs())) {
-            operation.isUnconfirmed = false;
-            batcher.addConfirmation(node, write, operation.caller);
-        } else {
-            env.tracer().hitProbe(ClientProbe.ABANDONED_WRITE_NOT_CONFIRMED);
-        }
-    }
-
     private @Nullable DataResult checkAdmission(
             OperationKind kind, ByteString key, ByteString value, @Nullable Transaction transaction) {
         if (Transactions.isTransaction(kind)) {
@@ -363,7 +301,7 @@ final class DataOperations {
 
     private void sendAttempt(PendingOperation operation, long nowMs) {
         if (operation.isAbandoned() && operation.hasLocalConflict()) {
-            operation.failureCause = OVERTAKEN_CAUSE;
+            operation.failureCause = WriteProofs.OVERTAKEN_CAUSE;
             operation.cancelled = true;
         }
         if (!operation.isAwaited(nowMs)) {
@@ -422,40 +360,11 @@ final class DataOperations {
                 .setEpoch(operation.epoch)
                 .setMaxValueBytes(operation.maxValueBytes)
                 .setChainStart(SetChains.getChainStart(operation));
-        long maxWaitMs = getMaxWaitMs(operation, nowMs);
+        long maxWaitMs = operation.getMaxWaitMs(nowMs);
         if (operation.isWrite() && maxWaitMs < SHARD_QUEUE_ALLOWANCE_MS) {
             attempt.setMaxWaitMs((int) Math.max(1, maxWaitMs));
         }
-        addAttempt(node, operation, attempt);
-    }
-
-    /** No attempt carries a later time than the last at which its caller is known to have waited. */
-    private void addAttempt(int node, PendingOperation operation, Operation.Builder attempt) {
-        Caller caller = operation.caller;
-        operation.isUnconfirmed =
-                caller.isProvisionallyAbandoned() && (operation.hasShardConflict || operation.hasLocalConflict());
-        if (operation.isUnconfirmed) {
-            batcher.addUnconfirmedWrite(
-                    node, attempt.setConfirmationDelayMs(caller.proofDelayMs).build());
-            return;
-        }
-        if (caller.abandonmentTimes != null) {
-            attempt.setAbandonmentTime(caller.abandonmentTimes.get(node));
-            // After a conflict it waits at the leader instead of being sent again. A request for a confirmation names
-            // no
-            // attempt, so only for the first does it show that no attempt can apply.
-            if (caller.isProvisionallyAbandoned() && operation.attempt == 1) {
-                attempt.setConfirmationDelayMs(caller.proofDelayMs);
-            }
-        }
-        batcher.addOperation(node, attempt.build());
-    }
-
-    /** Returns how long a shard may still slow {@code operation}. An attempt in flight at the deadline would make it UNKNOWN. */
-    private static long getMaxWaitMs(PendingOperation operation, long nowMs) {
-        return operation.deadlineMs
-                - nowMs
-                - Math.min(REPLY_ALLOWANCE_MS, (operation.deadlineMs - operation.arrivalMs) / 2);
+        proofs.addAttempt(node, operation, attempt);
     }
 
     private void onResult(int peer, PendingOperation operation, Result result, long nowMs) {
@@ -478,134 +387,10 @@ final class DataOperations {
             finishOperation(operation, operation.createResult(result));
         } else if (current) {
             operation.node = LeaderCache.NO_NODE;
-            onRefusal(peer, operation, result, nowMs);
+            refusals.onRefusal(peer, operation, result, nowMs);
         } else if (!result.getReason().isEmpty()) {
             // The transport refuses each attempt once, and before the shard sees it.
             operation.ambiguousAttemptCount--;
-        }
-    }
-
-    private void onRefusal(int peer, PendingOperation operation, Result result, long nowMs) {
-        switch (result.getCode()) {
-            case RESULT_CODE_NOT_LEADER, RESULT_CODE_LEADERSHIP_LOST -> {
-                if (result.getCode() == ResultCode.RESULT_CODE_LEADERSHIP_LOST) {
-                    operation.ambiguousAttemptCount++;
-                }
-                leaders.onRefusal(operation.shard, peer, result.getLeaderNode());
-                retryOperation(
-                        operation, result.getUnverified() ? UNVERIFIED_CAUSE : "has no reachable leader", 0, nowMs);
-            }
-            case RESULT_CODE_NOT_OWNER -> {
-                int ownerHint = result.hasOwnerShard() ? result.getOwnerShard() : RouteTable.NO_SHARD;
-                routes.observeChunkCount(result.getChunkCount());
-                routes.onNotOwner(operation.position, operation.shard, ownerHint, operation.attempt);
-                retryOperation(operation, "does not own the chunk, and its owner was not found", 0, nowMs);
-            }
-            case RESULT_CODE_STALE_MAP_VERSION -> {
-                env.tracer().hitProbe(ClientProbe.STALE_MAP_VERSION_RETRIED);
-                retryOperation(operation, "has a newer map version", 0, nowMs);
-            }
-            case RESULT_CODE_CHECKSUM_MISMATCH ->
-                retryOperation(
-                        operation, "received a request that does not match its checksum", MIN_SWEEP_INTERVAL_MS, nowMs);
-            case RESULT_CODE_COMPARING_REPLICAS ->
-                retryOperation(operation, Disputes.describeRefusal(result.getCode()), OVERLOAD_BACKOFF_MS, nowMs);
-            case RESULT_CODE_REPLICAS_DIFFER ->
-                failOperation(operation, Status.UNAVAILABLE, Disputes.describeRefusal(result.getCode()));
-            case RESULT_CODE_STALE_EPOCH -> onStaleEpoch(operation, nowMs);
-            case RESULT_CODE_UNAVAILABLE -> onUnavailable(operation, result, nowMs);
-            case RESULT_CODE_UNCONFIRMED -> {
-                operation.hasShardConflict = true;
-                if (operation.isAbandoned()) {
-                    failUnlessSuperseded(operation, OVERTAKEN_CAUSE, nowMs);
-                } else {
-                    retryOperation(operation, "did not receive the confirmation in time", 0, nowMs);
-                }
-            }
-            case RESULT_CODE_NO_REPLY_SPACE -> {
-                env.tracer().hitProbe(ClientProbe.READ_LACKED_REPLY_SPACE);
-                if (operation.maxValueBytes > 0) {
-                    finishOperation(operation, DataResult.NO_REPLY_SPACE);
-                } else {
-                    retryOperation(operation, "has too many replies to send", MIN_SWEEP_INTERVAL_MS, nowMs);
-                }
-            }
-            case RESULT_CODE_OVERLOADED -> onOverload(operation, result, nowMs);
-            case RESULT_CODE_RESTORE_FENCE ->
-                failOperation(operation, Status.UNAVAILABLE, Restores.describeRefusal(restoreToken));
-            case RESULT_CODE_INVALID -> {
-                String cause = getCause(result, "refused the request as invalid");
-                if (operation.mayBeApplied() && !result.getReason().isEmpty()) {
-                    // The refusals of the attempts that timed out may still arrive.
-                    retryOperation(operation, cause, PeerHealth.MIN_SILENCE_TIMEOUT_MS, nowMs);
-                } else {
-                    failOperation(operation, Status.INVALID, cause);
-                }
-            }
-            default -> {
-                operation.ambiguousAttemptCount++;
-                failUnlessSuperseded(operation, FORGOTTEN_CAUSE, nowMs);
-            }
-        }
-    }
-
-    private void onUnavailable(PendingOperation operation, Result result, long nowMs) {
-        if (!result.getSlowedByCopy()) {
-            routes.onChunkFrozen(operation.position);
-            retryOperation(
-                    operation,
-                    "has the chunk frozen, or its leader is not ready to serve",
-                    MIN_SWEEP_INTERVAL_MS,
-                    nowMs);
-        } else if (getMaxWaitMs(operation, nowMs) > 0 || operation.mayBeApplied()) {
-            retryOperation(operation, SLOWED_CAUSE, MIN_SWEEP_INTERVAL_MS, nowMs);
-        } else {
-            failOperation(operation, Status.UNAVAILABLE, SLOWED_CAUSE);
-        }
-    }
-
-    /** A SET that its shard cannot apply any more still succeeds if a later SET of its chain does. */
-    private void failUnlessSuperseded(PendingOperation operation, String cause, long nowMs) {
-        if (SetChains.isSuperseded(operation)) {
-            finishOperation(operation, new DataResult(Status.OK, ByteString.EMPTY, ""));
-        } else if (SetChains.hasSuccessor(operation) && pending.containsKey(SetChains.getLastSequence(operation))) {
-            retryOperation(operation, cause, MIN_SWEEP_INTERVAL_MS, nowMs);
-        } else {
-            failOperation(operation, Status.UNAVAILABLE, cause);
-        }
-    }
-
-    private static String getCause(Result result, String defaultCause) {
-        return result.getReason().isEmpty() ? defaultCause : "refuses this client: " + result.getReason();
-    }
-
-    /** A SET with a successor keeps its epoch, and so succeeds only by being superseded. */
-    private void onStaleEpoch(PendingOperation operation, long nowMs) {
-        if (operation.mayBeApplied()) {
-            env.tracer().hitProbe(ClientProbe.STALE_EPOCH_ENDED_WRITE);
-            failOperation(operation, Status.UNAVAILABLE, FORGOTTEN_CAUSE);
-        } else {
-            env.tracer().hitProbe(ClientProbe.STALE_EPOCH_RETRIED);
-            retryOperation(operation, "has begun a newer epoch", 0, nowMs);
-        }
-    }
-
-    /** Sheds the operation after a few retries, unless more retries can still turn UNKNOWN into a definite result. */
-    private void onOverload(PendingOperation operation, Result result, long nowMs) {
-        String cause = result.getStorageCongested()
-                ? "refuses writes, because a replica's disk is nearly full or too slow"
-                : getCause(result, "has a full queue");
-        if (!result.getStorageCongested()) {
-            env.tracer().hitProbe(ClientProbe.SERVER_QUEUE_FULL);
-        }
-        // The chunk may have moved, and a server past its limit refuses before it checks the owner.
-        routes.onOwnerUnavailable(operation.position);
-        operation.overloadCount++;
-        if (operation.overloadCount > MAX_OVERLOAD_RETRIES && !operation.mayBeApplied()) {
-            failOperation(operation, Status.OVERLOADED, cause);
-        } else {
-            long delayMs = OVERLOAD_BACKOFF_MS * operation.overloadCount;
-            retryOperation(operation, cause, delayMs + env.random().nextLong(delayMs), nowMs);
         }
     }
 
@@ -617,7 +402,8 @@ final class DataOperations {
     }
 
     /** Never finishes the operation, so callers may be iterating over {@code pending}. */
-    private void retryOperation(PendingOperation operation, String cause, long minDelayMs, long nowMs) {
+    @Override
+    public void retryOperation(PendingOperation operation, String cause, long minDelayMs, long nowMs) {
         windows.releaseSlot(operation);
         if (Backoff.getDelayMs(operation.attempt) > 0) {
             routes.onOwnerUnavailable(operation.position);
@@ -651,7 +437,7 @@ final class DataOperations {
         for (PendingOperation operation : dueOperations) {
             if (!operation.isAwaited(nowMs)) {
                 String suffix = operation.isCancelled() ? " (cancelled)" : " (timed out)";
-                String cause = operation.pendingProofCount > 0 ? UNPROVED_CAUSE : operation.failureCause;
+                String cause = operation.pendingProofCount > 0 ? WriteProofs.UNPROVED_CAUSE : operation.failureCause;
                 failOperation(operation, Status.UNAVAILABLE, cause + suffix);
             } else if (!operation.isInFlight()) {
                 sendAttempt(operation, nowMs);
@@ -687,7 +473,13 @@ final class DataOperations {
         }
     }
 
-    private void failOperation(PendingOperation operation, Status statusIfNotApplied, String cause) {
+    @Override
+    public boolean isPending(long sequence) {
+        return pending.containsKey(sequence);
+    }
+
+    @Override
+    public void failOperation(PendingOperation operation, Status statusIfNotApplied, String cause) {
         String reason =
                 (operation.shard == RouteTable.NO_SHARD ? "the owner" : "shard " + operation.shard) + " " + cause;
         if (operation.mayBeApplied()) {
@@ -699,7 +491,8 @@ final class DataOperations {
         }
     }
 
-    private void finishOperation(PendingOperation operation, DataResult result) {
+    @Override
+    public void finishOperation(PendingOperation operation, DataResult result) {
         if (operation.isUnconfirmed && operation.isInFlight()) {
             batcher.addWithdrawal(
                     operation.node,

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class PendingOperation {
     static final BooleanSupplier NEVER_CANCELLED = () -> false;
 
+    /** The time that the refusal of a slowed write, or its commit, may need to arrive. */
+    private static final long REPLY_ALLOWANCE_MS = 400;
+
     final Caller caller;
     final OperationKind kind;
     final ByteString key;
@@ -109,6 +112,11 @@ final class PendingOperation {
     /** Returns whether the caller still waits, so that an attempt may be sent or confirmed. */
     boolean isAwaited(long nowMs) {
         return !isCancelled() && nowMs < deadlineMs;
+    }
+
+    /** Returns how long a shard may still slow this write. An attempt in flight at the deadline would make it UNKNOWN. */
+    long getMaxWaitMs(long nowMs) {
+        return deadlineMs - nowMs - Math.min(REPLY_ALLOWANCE_MS, (deadlineMs - arrivalMs) / 2);
     }
 
     boolean isCancelled() {
