@@ -47,6 +47,7 @@
       <groupId>io.shardfence</groupId>
       <artifactId>shardfence-fakes</artifactId>
       <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>io.prometheus</groupId>

@@ -11,6 +11,7 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -64,6 +65,23 @@ class PackageDependenciesTest {
                 })
                 .as("the dependencies on the same or a higher layer")
                 .isEmpty();
+    }
+
+    @Test
+    void onlyTheCommandLineDependsOnVerification() {
+        String[] verification = Stream.of("bench", "checker", "fakes", "model", "recording", "simulator")
+                .map(name -> "io.shardfence." + name + "..")
+                .toArray(String[]::new);
+
+        noClasses()
+                .that()
+                .resideOutsideOfPackages(verification)
+                .and()
+                .resideOutsideOfPackage("io.shardfence.cli..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(verification)
+                .check(CLASSES);
     }
 
     @Test

@@ -29,7 +29,6 @@ import io.shardfence.server.node.Listener;
 import io.shardfence.server.node.ListenerSecurity;
 import io.shardfence.server.node.NodeContext;
 import io.shardfence.server.resp.RespServer;
-import io.shardfence.server.warmup.CoordinatorWarmUp;
 import io.shardfence.server.warmup.HandshakeWarmUp;
 import io.shardfence.server.warmup.ServerWarmUp;
 import io.shardfence.shard.node.ServerNode;
@@ -194,9 +193,7 @@ public final class NodeProcess {
                 node.getPorts(),
                 security == null ? "" : ", with TLS");
         new StartupReserve(directory.getPath()).createFile();
-        if (node.role() == NodeEntry.Role.COORDINATOR) {
-            CoordinatorWarmUp.startThread();
-        } else {
+        if (node.role() == NodeEntry.Role.SERVER) {
             ServerWarmUp.startThread();
         }
         return new CompletableFuture<>();
