@@ -67,7 +67,7 @@ final class BalanceRound {
         // A shard that cannot take its share must not keep the other shards above the mean.
         long meanLoad = shards.stream().mapToLong(loads::getLoad).sum() / Math.max(1, shards.size());
         this.shards = shards.stream()
-                .filter(shard -> loads.getLoad(shard) >= meanLoad || loads.expectsRoom() || hasRoom(shard))
+                .filter(shard -> loads.getLoad(shard) >= meanLoad || loads.expectsFreeSpace() || hasFreeSpace(shard))
                 .toList();
         shardCount = this.shards.size();
         for (int shard : this.shards) {
@@ -81,7 +81,7 @@ final class BalanceRound {
         long minLoad = getMeanLoad();
         for (int shard : shards) {
             long load = loads.getMaxLoad(shard);
-            if (load < minLoad && canReceive.test(shard) && !loads.awaitsReplicaMove(shard) && hasRoom(shard)) {
+            if (load < minLoad && canReceive.test(shard) && !loads.awaitsReplicaMove(shard) && hasFreeSpace(shard)) {
                 lightest = shard;
                 minLoad = load;
             }
@@ -207,12 +207,12 @@ final class BalanceRound {
                                 getMeanLoad(), map.getChunkCount(donor), map.getChunkCount(recipient))) {
             return -1;
         }
-        return Math.min(difference / 2 - ShardLoads.CHUNK_COST_BYTES, getRoom(recipient));
+        return Math.min(difference / 2 - ShardLoads.CHUNK_COST_BYTES, getFreeBytes(recipient));
     }
 
     /** Returns whether the shard has room for an ordinary chunk. */
-    private boolean hasRoom(int shard) {
-        return getRoom(shard) > ordinaryChunkBytes;
+    private boolean hasFreeSpace(int shard) {
+        return getFreeBytes(shard) > ordinaryChunkBytes;
     }
 
     private static long estimateChunkBytes(LeaderContext context, List<Integer> shards) {
@@ -226,8 +226,8 @@ final class BalanceRound {
         return 2 * byteCount / Math.max(1, chunkCount);
     }
 
-    private long getRoom(int shard) {
-        return loads.getDiskSpace().getShardRoom(shard, DiskSpace.BALANCE_LIMIT);
+    private long getFreeBytes(int shard) {
+        return loads.getDiskSpace().getShardFreeBytes(shard, DiskSpace.BALANCE_LIMIT);
     }
 
     private long getMeanLoad() {

@@ -209,7 +209,7 @@ public final class ChunkRepair {
         for (int shard : allowed) {
             if ((best < 0 || order.compare(shard, best) < 0)
                     && opener.canAddCopy(shard)
-                    && loads.getDiskSpace().getMoveRoom(donor, shard, limit) > byteCount) {
+                    && loads.getDiskSpace().getMoveFreeBytes(donor, shard, limit) > byteCount) {
                 best = shard;
             }
         }

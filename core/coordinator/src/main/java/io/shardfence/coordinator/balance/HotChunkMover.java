@@ -91,7 +91,7 @@ public final class HotChunkMover {
         int recipient = DrainDriver.getAllowedRecipients(context.state(), hot.chunk(), -1).stream()
                 .filter(shard -> opener.canAddCopy(shard)
                         && !opener.getRecipientHealth().isAvoided(shard)
-                        && loads.getDiskSpace().getShardRoom(shard, DiskSpace.BALANCE_LIMIT) > byteCount)
+                        && loads.getDiskSpace().getShardFreeBytes(shard, DiskSpace.BALANCE_LIMIT) > byteCount)
                 .min(Comparator.<Integer>comparingLong(shard -> ratesByServer.get(getLeader(shard)))
                         .thenComparingLong(shard -> countSharedServers(hot.shard(), shard))
                         .thenComparingLong(loads::getMaxLoad))

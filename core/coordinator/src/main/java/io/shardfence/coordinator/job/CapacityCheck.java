@@ -29,11 +29,11 @@ import java.util.stream.Stream;
 /** Decides from the latest reports whether a job fits on the disks. The leader logs the answer with the command. */
 public record CapacityCheck(LeaderContext context, ShardLoads loads) {
     /** What one server, or the servers of one file system together, can still take. */
-    private static final class Room {
+    private static final class FreeSpace {
         final List<Integer> servers;
         long byteCount;
 
-        Room(List<Integer> servers, long byteCount) {
+        FreeSpace(List<Integer> servers, long byteCount) {
             this.servers = servers;
             this.byteCount = byteCount;
         }
@@ -70,19 +70,21 @@ public record CapacityCheck(LeaderContext context, ShardLoads loads) {
             getReplicas(shard).forEach(server -> bytesByServer.addTo(server, byteCount));
         }
         DiskSpace space = loads.createDiskSpace();
-        return checkRooms(
-                listRooms(space, server -> space.getTransferLimit(server, DiskSpace.HARD_LIMIT)), bytesByServer, "");
+        return checkFreeSpace(
+                listFreeSpace(space, server -> space.getTransferLimit(server, DiskSpace.HARD_LIMIT)),
+                bytesByServer,
+                "");
     }
 
     /** Keeps other moves and jobs from taking the room of an admitted reshard until its copies exist. The result releases it. */
-    public Runnable reserveRoom(CoordinatorAction action) {
+    public Runnable reserveSpace(CoordinatorAction action) {
         Command command = action.getBeginJob();
         if (!command.hasReshard()
                 || !action.getCapacityRefusal().isEmpty()
                 || context.state().commands.isRecorded(command)) {
             return () -> {};
         }
-        return loads.reserveRoom(estimateReceivedBytes(new JobPlanner(context.state()).planJob(command)));
+        return loads.reserveSpace(estimateReceivedBytes(new JobPlanner(context.state()).planJob(command)));
     }
 
     /** Returns the servers that are silent or in maintenance, and those without room if a new shard can do without them. */
@@ -92,7 +94,7 @@ public record CapacityCheck(LeaderContext context, ShardLoads loads) {
                 ServerStates.classifyServers(context, context.state().getTopology());
         List<Integer> unfit = servers.stream()
                 .filter(server -> !states.available().contains(server)
-                        || loads.getDiskSpace().getServerRoom(server, DiskSpace.BALANCE_LIMIT) == 0)
+                        || loads.getDiskSpace().getServerFreeBytes(server, DiskSpace.BALANCE_LIMIT) == 0)
                 .toList();
         return servers.size() - unfit.size() >= context.state().membership.getReplicaCount()
                 ? unfit
@@ -111,36 +113,37 @@ public record CapacityCheck(LeaderContext context, ShardLoads loads) {
     /** The donors keep their rows until the commit, so a server needs room for all that it receives. */
     private Optional<String> checkReshard(JobPlan plan) {
         DiskSpace space = loads.createDiskSpace();
-        return checkRooms(listRooms(space), estimateReceivedBytes(plan), " before any donor deletes a row");
+        return checkFreeSpace(listFreeSpace(space), estimateReceivedBytes(plan), " before any donor deletes a row");
     }
 
-    private Optional<String> checkRooms(List<Room> rooms, Int2LongMap bytesByServer, String qualifier) {
-        for (Room room : rooms) {
-            long neededBytes = room.servers.stream()
+    private Optional<String> checkFreeSpace(List<FreeSpace> volumes, Int2LongMap bytesByServer, String qualifier) {
+        for (FreeSpace volume : volumes) {
+            long neededBytes = volume.servers.stream()
                     .mapToLong(server -> bytesByServer.get(server.intValue()))
                     .sum();
-            if (neededBytes > room.byteCount) {
-                return Optional.of("the job does not fit: " + describeServers(room.servers)
+            if (neededBytes > volume.byteCount) {
+                return Optional.of("the job does not fit: " + describeServers(volume.servers)
                         + " would receive about " + formatBytes(neededBytes)
-                        + qualifier + ", and has room for " + formatBytes(room.byteCount));
+                        + qualifier + ", and has room for " + formatBytes(volume.byteCount));
             }
         }
         return Optional.empty();
     }
 
-    private List<Room> listRooms(DiskSpace space) {
-        return listRooms(space, server -> DiskSpace.HARD_LIMIT);
+    private List<FreeSpace> listFreeSpace(DiskSpace space) {
+        return listFreeSpace(space, server -> DiskSpace.HARD_LIMIT);
     }
 
-    private List<Room> listRooms(DiskSpace space, IntToDoubleFunction getLimit) {
+    private List<FreeSpace> listFreeSpace(DiskSpace space, IntToDoubleFunction getLimit) {
         return Stream.concat(
                         context.state().getTopology().getNodesList().stream()
-                                .map(node -> new Room(
+                                .map(node -> new FreeSpace(
                                         List.of(node.getId()),
-                                        space.getServerRoom(node.getId(), getLimit.applyAsDouble(node.getId())))),
+                                        space.getServerFreeBytes(node.getId(), getLimit.applyAsDouble(node.getId())))),
                         space.listSharedDisks().stream()
-                                .map(servers -> new Room(
-                                        servers, space.getSharedRoom(servers, getLimit.applyAsDouble(servers.get(0))))))
+                                .map(servers -> new FreeSpace(
+                                        servers,
+                                        space.getSharedFreeBytes(servers, getLimit.applyAsDouble(servers.get(0))))))
                 .toList();
     }
 
@@ -210,30 +213,31 @@ public record CapacityCheck(LeaderContext context, ShardLoads loads) {
     /** Fills one recipient after another. Each replica of the drained shard frees as much as a recipient's receives. */
     private Optional<String> checkDrainedPart(
             DiskSpace space, int shard, long rowBytes, Collection<Integer> recipients, String qualifier) {
-        Map<Integer, List<Room>> roomsByServer = new LinkedHashMap<>();
-        listRooms(space)
-                .forEach(room -> room.servers.forEach(server -> roomsByServer
+        Map<Integer, List<FreeSpace>> volumesByServer = new LinkedHashMap<>();
+        listFreeSpace(space)
+                .forEach(volume -> volume.servers.forEach(server -> volumesByServer
                         .computeIfAbsent(server, unused -> new ArrayList<>())
-                        .add(room)));
+                        .add(volume)));
         long totalBytes = space.getRatios().toStoredBytes(shard, rowBytes);
         long remainingBytes = totalBytes;
         for (int recipient : recipients) {
             if (recipient == shard
-                    || space.getShardRoom(recipient, DiskSpace.HARD_LIMIT) < context.estimateByteCount(shard, 1)) {
+                    || space.getShardFreeBytes(recipient, DiskSpace.HARD_LIMIT) < context.estimateByteCount(shard, 1)) {
                 continue;
             }
-            Map<Room, Long> addedReplicaCounts = new LinkedHashMap<>();
+            Map<FreeSpace, Long> addedReplicaCounts = new LinkedHashMap<>();
             for (int server : getReplicas(recipient)) {
-                for (Room room : roomsByServer.getOrDefault(server, List.of())) {
+                for (FreeSpace volume : volumesByServer.getOrDefault(server, List.of())) {
                     addedReplicaCounts.put(
-                            room, room.countReplicas(getReplicas(recipient)) - room.countReplicas(getReplicas(shard)));
+                            volume,
+                            volume.countReplicas(getReplicas(recipient)) - volume.countReplicas(getReplicas(shard)));
                 }
             }
             addedReplicaCounts.values().removeIf(count -> count <= 0);
             long byteCount = addedReplicaCounts.entrySet().stream()
                     .mapToLong(added -> added.getKey().byteCount / added.getValue())
                     .reduce(remainingBytes, Math::min);
-            addedReplicaCounts.forEach((room, count) -> room.byteCount -= count * byteCount);
+            addedReplicaCounts.forEach((volume, count) -> volume.byteCount -= count * byteCount);
             remainingBytes -= byteCount;
         }
         return remainingBytes == 0

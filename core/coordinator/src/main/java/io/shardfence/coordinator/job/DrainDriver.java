@@ -128,7 +128,7 @@ public final class DrainDriver extends JobDriver {
                     .filter(allowed -> canReceive(allowed, byteCount)
                             && runs.stream().noneMatch(run -> run.recipient() == allowed))
                     .min(Comparator.<Integer, Boolean>comparing(
-                                    allowed -> !hasRoom(allowed, byteCount, DiskSpace.BALANCE_LIMIT))
+                                    allowed -> !hasFreeSpace(allowed, byteCount, DiskSpace.BALANCE_LIMIT))
                             .thenComparing(opener.getRecipientHealth()::isAvoided)
                             .thenComparingLong(loads::getMaxLoad))
                     .orElse(-1);
@@ -163,15 +163,15 @@ public final class DrainDriver extends JobDriver {
         long byteCount = context.estimateByteCount(shard, 1);
         int chunk = Math.max(0, context.state().map.findNextChunk(shard, 0));
         return getAllowedRecipients(context.state(), chunk, shard).stream()
-                .noneMatch(recipient -> hasRoom(recipient, byteCount, DiskSpace.HARD_LIMIT));
+                .noneMatch(recipient -> hasFreeSpace(recipient, byteCount, DiskSpace.HARD_LIMIT));
     }
 
     private boolean canReceive(int recipient, long byteCount) {
-        return opener.canAddCopy(recipient) && hasRoom(recipient, byteCount, DiskSpace.HARD_LIMIT);
+        return opener.canAddCopy(recipient) && hasFreeSpace(recipient, byteCount, DiskSpace.HARD_LIMIT);
     }
 
-    private boolean hasRoom(int recipient, long byteCount, double limit) {
-        return loads.getDiskSpace().getShardRoom(recipient, limit) >= byteCount;
+    private boolean hasFreeSpace(int recipient, long byteCount, double limit) {
+        return loads.getDiskSpace().getShardFreeBytes(recipient, limit) >= byteCount;
     }
 
     private int findFreeChunk(int shard, int start) {

@@ -63,7 +63,7 @@ public abstract class JobDriver {
     public void onDonorReport(TrackedCopy tracked) {}
 
     protected final boolean canOpenMove(ActiveJob job) {
-        return !throttle.isOverdrawn() && hasFreeSlot(job);
+        return !throttle.isLimitExceeded() && hasFreeSlot(job);
     }
 
     protected final boolean hasFreeSlot(ActiveJob job) {

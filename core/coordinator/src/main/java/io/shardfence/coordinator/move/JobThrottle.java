@@ -32,7 +32,7 @@ public final class JobThrottle {
         return copyBytesPerSecond;
     }
 
-    public boolean isOverdrawn() {
+    public boolean isLimitExceeded() {
         return bytesPerSecond != 0 && excessBytes > 0;
     }
 

@@ -73,7 +73,7 @@ public final class ShardLoads {
     }
 
     /** Returns whether replica moves may yet give room to a shard that has none. */
-    public boolean expectsRoom() {
+    public boolean expectsFreeSpace() {
         return context.getNowMs() < roomExpectedUntilMs;
     }
 
@@ -129,7 +129,7 @@ public final class ShardLoads {
     }
 
     /** Counts the bytes of a proposed action, which the state shows only once it is applied. The result releases them. */
-    public Runnable reserveRoom(Int2LongMap bytesByServer) {
+    public Runnable reserveSpace(Int2LongMap bytesByServer) {
         countReservation(bytesByServer, 1);
         return () -> countReservation(bytesByServer, -1);
     }

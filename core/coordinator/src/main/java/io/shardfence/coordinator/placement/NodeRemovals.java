@@ -135,7 +135,8 @@ public final class NodeRemovals {
         long roomBytes = Membership.getMembers(topology, NodeRole.NODE_ROLE_SERVER).stream()
                 .filter(other -> !ids.contains(other) && !lostServers.contains(other))
                 .mapToLong(other -> Math.min(
-                        neededBytes, space.getServerRoom(other, space.getTransferLimit(other, DiskSpace.HARD_LIMIT))))
+                        neededBytes,
+                        space.getServerFreeBytes(other, space.getTransferLimit(other, DiskSpace.HARD_LIMIT))))
                 .sum();
         return roomBytes >= neededBytes
                 ? Optional.empty()

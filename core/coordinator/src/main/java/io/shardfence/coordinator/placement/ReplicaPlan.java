@@ -129,8 +129,8 @@ final class ReplicaPlan {
         return planner.getBlockers();
     }
 
-    boolean hasLackedRoom() {
-        return planner.hasLackedRoom();
+    boolean hasLackedSpace() {
+        return planner.hasLackedSpace();
     }
 
     private void planEach(List<ShardInfo> shards, Function<ShardInfo, Optional<ShardInfo>> planShard) {
@@ -184,12 +184,12 @@ final class ReplicaPlan {
     private List<Integer> listFullServers(ShardInfo draft) {
         ShardInfo shard = snapshot.topology().getShards(draft.getId());
         return draft.getTargetReplicasList().stream()
-                .filter(server -> !planner.hasRoom(shard, server, DiskSpace.BALANCE_LIMIT))
+                .filter(server -> !planner.hasFreeSpace(shard, server, DiskSpace.BALANCE_LIMIT))
                 .toList();
     }
 
     private void beginDraft(ShardInfo shard, ShardInfo draft) {
-        planner.reserveRoom(shard, draft);
+        planner.reserveSpace(shard, draft);
         addChange(draft);
     }
 

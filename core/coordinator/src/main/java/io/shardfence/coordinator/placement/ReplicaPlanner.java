@@ -73,7 +73,7 @@ final class ReplicaPlanner {
     private @Nullable IntToDoubleFunction latestFullness;
     private int remainingForecastCount;
 
-    private boolean lackedRoom;
+    private boolean lackedSpace;
 
     /** A forecast costs many passes over the shards, so at most {@code maxForecastCount} replicas get fresh ones. */
     ReplicaPlanner(PlacementSnapshot snapshot, int maxForecastCount) {
@@ -204,7 +204,7 @@ final class ReplicaPlanner {
         for (int index = 0; index < shards.size(); index++) {
             ShardInfo shard = shards.get(index);
             ShardInfo draft = drafts.get(index);
-            reserveRoom(draft, shard);
+            reserveSpace(draft, shard);
             if (draft.getReplicasCount() > shard.getReplicasCount()
                     || draft.hasPlannedMove() != shard.hasPlannedMove()) {
                 changed.add(draft);
@@ -237,7 +237,7 @@ final class ReplicaPlanner {
                             && !draft.hasPlannedMove()
                             && !backlog.fullServers().contains(destination)
                             && getSharingCost(replicas, source, destination) <= getSharingCost(replicas, source, source)
-                            && hasRoom(shard, destination, DiskSpace.BALANCE_LIMIT);
+                            && hasFreeSpace(shard, destination, DiskSpace.BALANCE_LIMIT);
                 });
         for (Optional<ReplicaSwaps.Swap> swap = plannedServers.isEmpty() ? swaps.findSwap(drafts) : Optional.empty();
                 swap.isPresent();
@@ -311,7 +311,7 @@ final class ReplicaPlanner {
                 replicas,
                 candidates,
                 server -> !replacedServers.contains(server)
-                        && (hasRoom(shard, server, DiskSpace.BALANCE_LIMIT)
+                        && (hasFreeSpace(shard, server, DiskSpace.BALANCE_LIMIT)
                                 || (!fullServers.contains(server)
                                         && forecast.getFullnessWith(server, shard.getId())
                                                 < space.getTransferLimit(server, DiskSpace.BALANCE_LIMIT)
@@ -321,7 +321,7 @@ final class ReplicaPlanner {
                 && donors == Donors.ALL
                 && draft.equals(shard)
                 && remainingForecastCount > 0
-                && lackedRoom
+                && lackedSpace
                 && placement.canSpread(replicas, candidates)) {
             return planSpreading(shard);
         }
@@ -350,8 +350,8 @@ final class ReplicaPlanner {
         return List.copyOf(blockers);
     }
 
-    boolean hasLackedRoom() {
-        return lackedRoom;
+    boolean hasLackedSpace() {
+        return lackedSpace;
     }
 
     private Optional<ShardInfo> planSpreading(ShardInfo shard) {
@@ -361,7 +361,7 @@ final class ReplicaPlanner {
         List<Integer> successors = listSuccessors(replicas, source, false);
         successors.removeIf(
                 server -> getSharingCost(replicas, source, server) >= getSharingCost(replicas, source, source));
-        if (!haveRoomForAllSpreading(successors)) {
+        if (!haveSpaceForAllSpreading(successors)) {
             remainingForecastCount--;
             return Optional.empty();
         }
@@ -374,7 +374,7 @@ final class ReplicaPlanner {
     }
 
     /** Without that room, the chunk moves would only put the same rows into the shards that stay badly spread. */
-    private boolean haveRoomForAllSpreading(List<Integer> successors) {
+    private boolean haveSpaceForAllSpreading(List<Integer> successors) {
         List<ShardInfo> shards = snapshot.topology().getShardsList();
 
         long neededBytes = shards.stream()
@@ -382,7 +382,8 @@ final class ReplicaPlanner {
                 .mapToLong(shard -> space.getReplicaBytes(shard.getId()))
                 .sum();
         return successors.stream()
-                        .mapToLong(server -> Math.min(neededBytes, space.getServerRoom(server, DiskSpace.SHED_LIMIT)))
+                        .mapToLong(
+                                server -> Math.min(neededBytes, space.getServerFreeBytes(server, DiskSpace.SHED_LIMIT)))
                         .sum()
                 >= neededBytes;
     }
@@ -390,7 +391,7 @@ final class ReplicaPlanner {
     private Optional<ShardInfo> continueSpreading(ShardInfo shard) {
         int server = shard.getPlannedMove().getToNode();
         // The planned replica already counts on its server.
-        if (space.getServerRoom(server, space.getTransferLimit(server, DiskSpace.HARD_LIMIT)) > 0) {
+        if (space.getServerFreeBytes(server, space.getTransferLimit(server, DiskSpace.HARD_LIMIT)) > 0) {
             return Optional.of(setTargets(shard, Topologies.getPlannedReplicas(shard))
                     .clearPlannedMove()
                     .setRebalancing(true)
@@ -400,7 +401,7 @@ final class ReplicaPlanner {
             return Optional.of(
                     recordChange(shard, shard.toBuilder().clearPlannedMove().build()));
         }
-        lackedRoom = true;
+        lackedSpace = true;
         blockers.add(describeBlocker(shard, shard.getPlannedMove().getFromNode(), false));
         return Optional.empty();
     }
@@ -439,14 +440,14 @@ final class ReplicaPlanner {
 
     private Optional<ShardInfo> beginReplacement(ShardInfo shard, int source, List<Integer> successors) {
         List<Integer> replicas = shard.getTargetReplicasList();
-        List<Integer> withRoom = successors.stream()
-                .filter(server -> hasRoom(shard, server, DiskSpace.HARD_LIMIT))
+        List<Integer> serversWithSpace = successors.stream()
+                .filter(server -> hasFreeSpace(shard, server, DiskSpace.HARD_LIMIT))
                 // A server receives large replicas one at a time, so ties go to one that receives none yet.
                 .sorted(Comparator.comparingInt(
                         server -> candidates.boundsCopysets() ? incomingCountsByServer.getOrDefault(server, 0) : 0))
                 .toList();
         return placement
-                .chooseSuccessor(replicas, source, withRoom, candidates)
+                .chooseSuccessor(replicas, source, serversWithSpace, candidates)
                 .map(server -> setTargets(shard, Topologies.substituteReplica(replicas, source, server))
                         .setRebalancing(false)
                         .build());
@@ -518,13 +519,13 @@ final class ReplicaPlanner {
         return latestFullness;
     }
 
-    boolean hasRoom(ShardInfo shard, int server, double limit) {
+    boolean hasFreeSpace(ShardInfo shard, int server, double limit) {
 
-        boolean hasRoom = shard.getReplicasList().contains(server)
-                || space.getServerRoom(server, space.getTransferLimit(server, limit))
+        boolean hasFreeSpace = shard.getReplicasList().contains(server)
+                || space.getServerFreeBytes(server, space.getTransferLimit(server, limit))
                         > space.getReplicaBytes(shard.getId());
-        lackedRoom |= !hasRoom;
-        return hasRoom;
+        lackedSpace |= !hasFreeSpace;
+        return hasFreeSpace;
     }
 
     private ShardInfo recordChange(ShardInfo before, ShardInfo after) {
@@ -539,12 +540,12 @@ final class ReplicaPlanner {
     }
 
     private ShardInfo recordBytes(ShardInfo before, ShardInfo after) {
-        reserveRoom(before, after);
+        reserveSpace(before, after);
         forecast.setReplicas(after.getId(), Topologies.getPlannedReplicas(after));
         return after;
     }
 
-    void reserveRoom(ShardInfo before, ShardInfo after) {
+    void reserveSpace(ShardInfo before, ShardInfo after) {
         long byteCount = space.getReplicaBytes(before.getId());
         listHosts(before).forEach(server -> space.reserveOnServer(server, -byteCount));
         listHosts(after).forEach(server -> space.reserveOnServer(server, byteCount));

@@ -92,8 +92,8 @@ public final class ReplicaRepair {
     }
 
     /** Keeps chunk moves from taking the room of proposed replicas. The result releases it. */
-    Runnable reserveRoom(List<ShardInfo> changes) {
-        return loads.reserveRoom(countAddedBytes(changes));
+    Runnable reserveSpace(List<ShardInfo> changes) {
+        return loads.reserveSpace(countAddedBytes(changes));
     }
 
     /** Returns whether the latest plan found a move that is needed but cannot begin. */
@@ -269,7 +269,7 @@ public final class ReplicaRepair {
         finishedPlan = plan;
         postponedInputs = null;
         expiryMs = !plan.getBacklog().equals(earlier)
-                        || plan.hasLackedRoom()
+                        || plan.hasLackedSpace()
                         || plan.hasDeferredChange()
                         || !plan.getChanges().isEmpty()
                 ? context.getNowMs() + PLAN_LIFETIME_MS
@@ -304,7 +304,8 @@ public final class ReplicaRepair {
     private boolean stillFits(ReplicaPlan plan) {
         DiskSpace space = loads.createDiskSpace();
         return countAddedBytes(plan.getChanges()).int2LongEntrySet().stream()
-                .allMatch(added -> space.getServerRoom(added.getIntKey(), DiskSpace.HARD_LIMIT) > added.getLongValue());
+                .allMatch(added ->
+                        space.getServerFreeBytes(added.getIntKey(), DiskSpace.HARD_LIMIT) > added.getLongValue());
     }
 
     private Int2LongMap countAddedBytes(List<ShardInfo> changes) {

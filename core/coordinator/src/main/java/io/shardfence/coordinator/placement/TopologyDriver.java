@@ -73,7 +73,7 @@ public final class TopologyDriver {
         }
         if (!isEmpty(update)) {
             proposed = true;
-            Runnable releaseRoom = repair.reserveRoom(update.getShardsList());
+            Runnable releaseSpace = repair.reserveSpace(update.getShardsList());
             proposer.submitAction(
                     CoordinatorAction.newBuilder()
                             .setUpdateTopology(update)
@@ -82,7 +82,7 @@ public final class TopologyDriver {
                                     .toList()),
                     result -> {
                         proposed = false;
-                        releaseRoom.run();
+                        releaseSpace.run();
                     });
         }
     }

@@ -71,7 +71,7 @@ public record JobQueries(
         if (driver.opener.getSlotCount(job.getId()) > 0) {
             return Optional.empty();
         }
-        if (driver.throttle.isOverdrawn()) {
+        if (driver.throttle.isLimitExceeded()) {
             return Optional.of(WaitReasons.THROTTLE);
         }
         if (driver.opener.getFreeSlotCount() <= 0) {

@@ -120,7 +120,7 @@ public final class DiskSpace {
     }
 
     /** Returns what {@code server} can take before it is filled to {@code limit}. */
-    public long getServerRoom(int server, double limit) {
+    public long getServerFreeBytes(int server, double limit) {
         Server entry = getServer(server);
         return entry.report.getCapacityBytes() == 0
                 ? Long.MAX_VALUE
@@ -150,7 +150,7 @@ public final class DiskSpace {
     }
 
     /** Returns what {@code sharingServers} can take together before their one file system is filled to {@code limit}. */
-    public long getSharedRoom(List<Integer> sharingServers, double limit) {
+    public long getSharedFreeBytes(List<Integer> sharingServers, double limit) {
         long storedBytes = 0;
         long pendingBytes = 0;
         long spareBytes = Long.MAX_VALUE;
@@ -176,33 +176,33 @@ public final class DiskSpace {
     }
 
     /** Returns the rows for which the shard's fullest replica has room. A lost server would block moves for ever, so it does not count. */
-    public long getShardRoom(int shard, double limit) {
-        return shard < topology.getShardsCount() ? computeShardRoom(shard, server -> limit) : Long.MAX_VALUE;
+    public long getShardFreeBytes(int shard, double limit) {
+        return shard < topology.getShardsCount() ? computeShardFreeBytes(shard, server -> limit) : Long.MAX_VALUE;
     }
 
     /**
      * Returns the rows that {@code recipient} can take from {@code donor}. A server of both ends no fuller, so it needs room
      * only during the move, and its planned replicas do not count.
      */
-    public long getMoveRoom(int donor, int recipient, double limit) {
+    public long getMoveFreeBytes(int donor, int recipient, double limit) {
         List<Integer> donorServers = Topologies.getPlannedReplicas(topology.getShards(donor));
-        return computeShardRoom(
+        return computeShardFreeBytes(
                 recipient,
                 server -> donorServers.contains(server)
                         ? limit + toFullness(server, (double) getServer(server).plannedBytes)
                         : limit);
     }
 
-    private long computeShardRoom(int shard, IntToDoubleFunction getLimit) {
+    private long computeShardFreeBytes(int shard, IntToDoubleFunction getLimit) {
         ShardInfo info = topology.getShards(shard);
         int plannedServer = info.getPlannedMove().getToNode();
         long roomBytes = info.hasPlannedMove()
-                ? getServerRoom(plannedServer, getLimit.applyAsDouble(plannedServer))
+                ? getServerFreeBytes(plannedServer, getLimit.applyAsDouble(plannedServer))
                 : Long.MAX_VALUE;
         for (int index = 0; index < info.getReplicasCount(); index++) {
             int server = info.getReplicas(index);
             if (!lostServers.contains(server)) {
-                roomBytes = Math.min(roomBytes, getServerRoom(server, getLimit.applyAsDouble(server)));
+                roomBytes = Math.min(roomBytes, getServerFreeBytes(server, getLimit.applyAsDouble(server)));
             }
         }
         return (long) ((double) roomBytes / ratios.getMedianRatio());

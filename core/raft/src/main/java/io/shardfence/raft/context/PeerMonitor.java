@@ -100,7 +100,7 @@ public final class PeerMonitor {
     }
 
     /** Returns whether {@code node} is still warming up, and started clearly later than {@code otherNode}. */
-    public boolean isLessWarmedUp(int node, int otherNode) {
+    public boolean hasShorterUptime(int node, int otherNode) {
         long uptimeMs = getUptimeMs(node);
         return uptimeMs < WARM_UP_MS && uptimeMs + MIN_UPTIME_DIFFERENCE_MS < getUptimeMs(otherNode);
     }

@@ -227,7 +227,7 @@ public final class Election {
      * leader was lost, so that a replica that cannot win blocks nobody.
      */
     private boolean hasPriorityOver(int peer) {
-        return leaderLost && preVoteCount < 2 && host.peers.isLessWarmedUp(peer, host.nodeId) && canCampaign();
+        return leaderLost && preVoteCount < 2 && host.peers.hasShorterUptime(peer, host.nodeId) && canCampaign();
     }
 
     private boolean mayVoteFor(LogPosition position, RaftVoteRequest request) {
@@ -356,12 +356,12 @@ public final class Election {
         long warmerCount = group.getVoters().stream()
                 .filter(voter -> voter != formerLeader
                         && host.peers.isAlive(voter)
-                        && host.peers.isLessWarmedUp(host.nodeId, voter))
+                        && host.peers.hasShorterUptime(host.nodeId, voter))
                 .count();
         return warmerCount
                 + getRank(voter -> voter != formerLeader
-                        && !host.peers.isLessWarmedUp(voter, host.nodeId)
-                        && !host.peers.isLessWarmedUp(host.nodeId, voter));
+                        && !host.peers.hasShorterUptime(voter, host.nodeId)
+                        && !host.peers.hasShorterUptime(host.nodeId, voter));
     }
 
     /** Returns the number of live voters that match {@code filter} and precede this one. */

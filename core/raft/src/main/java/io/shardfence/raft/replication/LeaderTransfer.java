@@ -57,7 +57,7 @@ public final class LeaderTransfer {
                         .thenComparing(this::hasDiskSpace)
                         .thenComparing(voter -> !host.slowness.isSlow(voter))
                         .thenComparing(voter -> voters.stream()
-                                .noneMatch(other -> isEligible(other) && host.peers.isLessWarmedUp(voter, other)))
+                                .noneMatch(other -> isEligible(other) && host.peers.hasShorterUptime(voter, other)))
                         .thenComparingLong(this::getCountedIndex))
                 .ifPresent(this::start);
         return isActive();
@@ -140,7 +140,7 @@ public final class LeaderTransfer {
                 && hasDiskSpace(node)
                 && !host.slowness.isSlow(node)
                 && !(group.getTerm() == group.getHandBackTerm() && hasCutLink(node))
-                && !host.peers.isLessWarmedUp(node, host.nodeId)
+                && !host.peers.hasShorterUptime(node, host.nodeId)
                 && host.peers.getEligibleDurationMs(node) >= PREFERENCE_DELAY_MS
                 && host.getNowMs() - leader.startTimeMs
                         >= (group.getTerm() == group.getPreferenceSuspendedTerm()

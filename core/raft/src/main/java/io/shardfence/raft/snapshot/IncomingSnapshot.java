@@ -101,7 +101,7 @@ final class IncomingSnapshot {
     }
 
     /** Returns whether the log, at its present pace, would exceed the budget of either disk before the transfer ends. */
-    boolean isOutrunByWrites() {
+    boolean exceedsWriteBudget() {
         return allowance != null
                 && host.getNowMs() - lastProgressMs < THROTTLE_TIMEOUT_MS
                 && group.getLog().getUnappliedBytes() > allowance.getAllowedBytes()

@@ -114,8 +114,8 @@ public final class SnapshotReceiver implements RebuildProgress {
         return replacingLog;
     }
 
-    boolean isOutrunByWrites() {
-        return snapshot != null && snapshot.isOutrunByWrites();
+    boolean exceedsWriteBudget() {
+        return snapshot != null && snapshot.exceedsWriteBudget();
     }
 
     @Override
@@ -134,7 +134,7 @@ public final class SnapshotReceiver implements RebuildProgress {
                 .setReceivedByteCount(receivedByteCount)
                 .setTotalByteCount(
                         record.getRowByteCount() == 0 ? 0 : Math.max(receivedByteCount, record.getRowByteCount()))
-                .setThrottlingWrites(isOutrunByWrites())
+                .setThrottlingWrites(exceedsWriteBudget())
                 .setPreviouslyOutrun(outrunTransferCount > MAX_UNTHROTTLED_TRANSFER_COUNT)
                 .build();
     }
@@ -189,7 +189,7 @@ public final class SnapshotReceiver implements RebuildProgress {
         } else if (snapshot != null && (isBehindLog() || snapshot.isSourceLost())) {
             abandonTransfer();
         } else if (snapshot != null) {
-            if (isOutrunByWrites() && lastOutrunTransferId != record.getTransferId()) {
+            if (exceedsWriteBudget() && lastOutrunTransferId != record.getTransferId()) {
                 lastOutrunTransferId = record.getTransferId();
                 outrunTransferCount++;
             }
