@@ -1,5 +1,7 @@
 package io.shardfence.backup.repository;
 
+import io.shardfence.api.admin.AdminException;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.luben.zstd.Zstd;
@@ -23,8 +25,7 @@ final class BlobCodec {
     private static final int NONCE_BYTES = 12;
     private static final int TAG_BYTES = 16;
     private static final SecureRandom RANDOM = new SecureRandom();
-    /** See journal/decisions/backup-repository.md for its speed and ratio. */
-    private static final int ZSTD_LEVEL = 1;
+    
 
     private final ByteString key;
 
@@ -44,9 +45,12 @@ final class BlobCodec {
     }
 
     ByteString encodeBlob(byte[] message, String file, long offset) {
-        byte[] frame = Zstd.compress(message, ZSTD_LEVEL);
+        return encodeFrame(ZstdFrames.compressMessage(message), message.length, file, offset);
+}
+
+ByteString encodeFrame(byte[] frame, int messageBytes, String file, long offset) {
         byte[] blob = new byte[getPayloadOffset() + frame.length + (key.isEmpty() ? 0 : TAG_BYTES) + Integer.BYTES];
-        ByteBuffer buffer = ByteBuffer.wrap(blob).put(VERSION).putInt(message.length);
+        ByteBuffer buffer = ByteBuffer.wrap(blob).put(VERSION).putInt(messageBytes);
         if (key.isEmpty()) {
             buffer.put(frame);
         } else {
@@ -65,6 +69,15 @@ final class BlobCodec {
 
     /** Overwrites {@code blob}, and throws an exception that names {@code file} unless the blob is intact. */
     byte[] decodeBlob(byte[] blob, String file, long offset) {
+        try {
+            return ZstdFrames.decompressFrame(decodeFrame(blob, file, offset), ByteBuffer.wrap(blob).getInt(1));
+        } catch (ZstdException e) {
+            throw createCorruption(file, offset, e);
+        }
+    }
+
+    /** As {@link #decodeBlob}, without the decompression. The result lies in {@code blob}. */
+    ByteBuffer decodeFrame(byte[] blob, String file, long offset) {
         int start = getPayloadOffset();
         int end = blob.length - Integer.BYTES;
         if (end < start || ByteBuffer.wrap(blob).getInt(end) != computeChecksum(blob, end, file)) {
@@ -80,12 +93,14 @@ final class BlobCodec {
                     ? end - start
                     : createCipher(Cipher.DECRYPT_MODE, blob, file, offset)
                             .doFinal(blob, start, end - start, blob, start);
-            byte[] message = new byte[ByteBuffer.wrap(blob).getInt(1)];
-            Zstd.decompressByteArray(message, 0, message.length, blob, start, length);
-            return message;
-        } catch (GeneralSecurityException | ZstdException e) {
-            throw Repository.createDamage(file, "is corrupt in the block at byte " + offset + ": " + e.getMessage());
+return ByteBuffer.wrap(blob, start, length);
+        } catch (GeneralSecurityException e) {
+            throw createCorruption(file, offset, e);
         }
+    }
+
+    private static AdminException createCorruption(String file, long offset, Exception cause) {
+        return Repository.createDamage(file, "is corrupt in the block at byte " + offset + ": " + cause.getMessage());
     }
 
     private int getPayloadOffset() {

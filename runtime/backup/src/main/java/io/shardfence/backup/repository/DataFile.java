@@ -1,5 +1,15 @@
 package io.shardfence.backup.repository;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.Queue;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.ArrayDeque;
+import io.shardfence.api.backup.ParallelTasks;
+import io.shardfence.protocol.wire.BlobReference;
+
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.wire.BlobSpan;
 import io.shardfence.protocol.wire.BlockIndex;
@@ -15,16 +25,24 @@ final class DataFile {
     /** Bounds a block of tiny rows. */
     private static final int ROW_OVERHEAD_BYTES = 16;
 
-    private final FileBuffer buffer;
+    /** Enough to keep the threads of an upload's {@code compressors} busy. */
+private static final int MAX_PENDING_BLOCK_COUNT = 6;
+
+private final FileBuffer buffer;
     private final int maxBlockBytes;
     private final UnaryOperator<ByteString> blobCopier;
     private final BlockIndex.Builder index = BlockIndex.newBuilder();
-    private final RowList.Builder block = RowList.newBuilder();
+    private final Executor compressors;
+private final Queue<PendingBlock> pendingBlocks = new ArrayDeque<>();
+private final RowList.Builder block = RowList.newBuilder();
     private final BlobSpan.Builder blockSpan = BlobSpan.newBuilder();
     private int blockBytes;
 
-    /** {@code blobCopier} is as in {@link FileBuffer#appendBlob}. */
-    DataFile(FileBuffer buffer, int maxBlockBytes, UnaryOperator<ByteString> blobCopier) {
+    private record PendingBlock(BlobSpan positions, Future<CompressedMessage> message) {}
+
+    /** {@code blobCopier} is as in {@link FileBuffer#appendBlob}. {@code compressors} may run a task on the calling thread. */
+    DataFile(FileBuffer buffer, int maxBlockBytes, UnaryOperator<ByteString> blobCopier, Executor compressors) {
+        this.compressors = compressors;
         this.buffer = buffer;
         this.maxBlockBytes = maxBlockBytes;
         this.blobCopier = blobCopier;
@@ -40,11 +58,11 @@ final class DataFile {
     }
 
     boolean isEmpty() {
-        return blockBytes == 0 && index.getBlocksCount() == 0;
+        return blockBytes == 0 && pendingBlocks.isEmpty() && index.getBlocksCount() == 0;
     }
 
     /** The rows must come in row order. {@code position} is that of the key. */
-    void addRow(long position, Row row) {
+    void addRow(long position, Row row) throws IOException {
         if (blockBytes == 0) {
             blockSpan.setFirstPosition(position);
         }
@@ -57,8 +75,9 @@ final class DataFile {
     }
 
     /** Appends the index, and returns the file's entry in its run. The file must not be empty. */
-    BlobSpan finishFile() {
-        finishBlock();
+    BlobSpan finishFile() throws IOException {
+finishBlock();
+appendBlocks(0);
         return BlobSpan.newBuilder()
                 .setBlob(buffer.appendBlob(index.build()))
                 .setFirstPosition(index.getBlocks(0).getFirstPosition())
@@ -66,12 +85,30 @@ final class DataFile {
                 .build();
     }
 
-    private void finishBlock() {
+    private void finishBlock() throws IOException {
         if (blockBytes > 0) {
-            index.addBlocks(blockSpan.setBlob(
-                    buffer.appendBlob(block.build(), blobCopier).toBuilder().clearFile()));
+            RowList rows = block.build();
+            pendingBlocks.add(new PendingBlock(
+                    blockSpan.build(),
+                    CompletableFuture.supplyAsync(() -> new CompressedMessage(rows, buffer.getName()), compressors)));
             block.clear();
             blockBytes = 0;
+            appendBlocks(MAX_PENDING_BLOCK_COUNT);
+        }
+    }
+
+    /** Appends the blocks that are compressed, and waits until at most {@code maxPendingCount} others remain. */
+    private void appendBlocks(int maxPendingCount) throws IOException {
+        while (pendingBlocks.size() > maxPendingCount
+                || (!pendingBlocks.isEmpty() && pendingBlocks.element().message().isDone())) {
+            PendingBlock oldest = pendingBlocks.remove();
+            try {
+                BlobReference blob = buffer.appendBlob(ParallelTasks.awaitTask(oldest.message()), blobCopier);
+                index.addBlocks(oldest.positions().toBuilder().setBlob(blob.toBuilder().clearFile()));
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new InterruptedIOException("interrupted during the compression of " + buffer.getName());
+            }
         }
     }
 }

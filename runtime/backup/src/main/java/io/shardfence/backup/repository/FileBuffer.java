@@ -1,5 +1,7 @@
 package io.shardfence.backup.repository;
 
+import io.shardfence.api.admin.AdminException;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.shardfence.protocol.wire.BlobReference;
@@ -33,7 +35,11 @@ final class FileBuffer {
         return reference.getOffset() + reference.getLength();
     }
 
-    String getName() {
+    static AdminException createMemoryDamage(String file) {
+return Repository.createDamage(file, "was damaged in memory before it was written");
+}
+
+String getName() {
         return name;
     }
 
@@ -42,20 +48,19 @@ final class FileBuffer {
     }
 
     BlobReference appendBlob(MessageLite message) {
-        return appendBlob(message, UnaryOperator.identity());
+        return appendBlob(new CompressedMessage(message, name), UnaryOperator.identity());
     }
 
     /** {@code copier} returns the encoded blob in the memory that holds it until the file is written. */
-    BlobReference appendBlob(MessageLite message, UnaryOperator<ByteString> copier) {
-        byte[] bytes = message.toByteArray();
+    BlobReference appendBlob(CompressedMessage message, UnaryOperator<ByteString> copier) {
         BlobReference.Builder reference = BlobReference.newBuilder()
                 .setFile(name)
                 .setOffset(contents.size())
-                .setHash(computeHash(bytes));
-        ByteString blob = copier.apply(codec.encodeBlob(bytes, name, contents.size()));
-        // The blob's own checksum would not reveal damage during compression or encryption.
-        if (computeHash(codec.decodeBlob(blob.toByteArray(), name, contents.size())) != reference.getHash()) {
-            throw Repository.createDamage(name, "was damaged in memory before it was written");
+                .setHash(message.messageHash);
+        ByteString blob = copier.apply(codec.encodeFrame(message.frame, message.messageBytes, name, contents.size()));
+        // The blob's own checksum would not reveal damage during encryption.
+        if (LongHashFunction.xx().hashBytes(codec.decodeFrame(blob.toByteArray(), name, contents.size())) != message.frameHash) {
+            throw createMemoryDamage(name);
         }
         contents = contents.concat(blob);
         return reference.setLength(blob.size()).build();

@@ -104,7 +104,7 @@ final class PartMerger {
 
         private RunWriter createRunWriter() {
             SlabPool slabs = new SlabPool();
-            return new RunWriter(() -> repository.createDataFile(directory, slabs), MAX_FILE_BYTES, file -> {
+            return new RunWriter(() -> repository.createDataFile(directory, slabs, Runnable::run), MAX_FILE_BYTES, file -> {
                 repository.writeFile(file);
                 slabs.sealSlabs().run();
             });

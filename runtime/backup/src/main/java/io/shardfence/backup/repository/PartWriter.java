@@ -1,5 +1,7 @@
 package io.shardfence.backup.repository;
 
+import java.util.List;
+
 import com.google.protobuf.ByteString;
 import io.shardfence.api.backup.Failures;
 import io.shardfence.api.backup.ParallelTasks;
@@ -33,9 +35,10 @@ public final class PartWriter {
     /** One connection to S3 is slower than a disk. Each pending file is in memory. */
     private static final int MAX_PENDING_FILE_COUNT = 2;
 
-    private static final Comparator<RowCursor> ROW_ORDER = Comparator.comparing(
-                    RowCursor::getPosition, Long::compareUnsigned)
-            .thenComparing(RowCursor::getKey, ByteString.unsignedLexicographicalComparator());
+    /** Compression costs more than the scan, which one thread does. */
+    private static final int COMPRESSOR_COUNT = 2;
+
+    private static final Comparator<ByteString> KEY_ORDER = ByteString.unsignedLexicographicalComparator();
 
     private final Repository repository;
     private final String backupId;
@@ -45,10 +48,16 @@ public final class PartWriter {
     private final BackupPart.Builder part = BackupPart.newBuilder();
 
     private final ExecutorService writers = Executors.newFixedThreadPool(MAX_PENDING_FILE_COUNT);
-    private final Queue<PendingFile> pendingFiles = new ArrayDeque<>();
+    private final ExecutorService compressors = Executors.newFixedThreadPool(COMPRESSOR_COUNT);
+private final Queue<PendingFile> pendingFiles = new ArrayDeque<>();
     private final SlabPool slabs = new SlabPool();
     private DataFile file;
     private long storedRowCount;
+
+/** Of the last row in the current run. */
+private @Nullable ByteString previousKey;
+
+private long previousPosition;
 
     /** {@code progress} is true once this file and all earlier ones are written. */
     private record PendingFile(Future<?> write, BackupPart progress, Runnable slabRelease) {}
@@ -73,6 +82,7 @@ public final class PartWriter {
             awaitFiles(0);
         } finally {
             writers.shutdownNow();
+compressors.shutdownNow();
         }
         writeSummary();
     }
@@ -82,17 +92,13 @@ public final class PartWriter {
         storedRowCount = part.getRowCount();
         for (BackupRun.Builder run : part.getRunsBuilderList()) {
             Future<CutPage> request = run.hasNext() ? requestPage(run, run.getNext()) : null;
-            RowCursor previous = null;
+            previousKey = null;
             while (request != null) {
                 CutPage page = Failures.awaitResult(request, "read the cut");
                 RowCursor next = page.next();
                 part.setUnconfirmed(part.getUnconfirmed() || page.unconfirmed());
                 request = next == null ? null : requestPage(run, next);
-                for (Row row : page.rows().get()) {
-                    checkRow(row);
-                    previous = checkOrder(previous, row);
-                    addRow(previous.getPosition(), row);
-                }
+addRows(page.rows().get());
                 if (next == null || file.getByteCount() >= maxFileBytes) {
                     finishFile(run, next);
                 }
@@ -103,25 +109,36 @@ public final class PartWriter {
         }
     }
 
-    private static void checkRow(Row row) throws IOException {
-        if (!RowChecksums.isIntact(row)) {
-            throw new IOException("the row of position " + Positions.formatHex(Positions.hashKey(row.getKey()))
+    private void addRows(List<Row> rows) throws IOException {
+        long byteCount = 0;
+        for (Row row : rows) {
+            long position = Positions.hashKey(row.getKey());
+            checkRow(position, row);
+            checkOrder(position, row.getKey());
+            byteCount += row.getKey().size() + row.getValue().size();
+            file.addRow(position, row);
+        }
+        part.setRowCount(part.getRowCount() + rows.size()).setByteCount(part.getByteCount() + byteCount);
+    }
+
+    private static void checkRow(long position, Row row) throws IOException {
+        if (row.hasChecksum() && row.getChecksum() != RowChecksums.computeChecksum(position, row.getKey(), row.getValue())) {
+            throw new IOException("the row of position " + Positions.formatHex(position)
                     + " no longer matches its checksum; check this machine's memory");
         }
     }
 
     /** The store orders rows by their stored position, which may be damaged, but readers search by that of the key. */
-    private static RowCursor checkOrder(@Nullable RowCursor previous, Row row) throws IOException {
-        RowCursor current = RowCursor.newBuilder()
-                .setPosition(Positions.hashKey(row.getKey()))
-                .setKey(row.getKey())
-                .build();
-        if (previous != null && ROW_ORDER.compare(previous, current) >= 0) {
-            throw new IOException("the row of position " + Positions.formatHex(previous.getPosition()) + " or "
-                    + Positions.formatHex(current.getPosition())
-                    + " is stored at another position; run `shardfence scrub start`");
+    private void checkOrder(long position, ByteString key) throws IOException {
+        if (previousKey != null
+                && (position == previousPosition
+                        ? KEY_ORDER.compare(previousKey, key) >= 0
+                        : Long.compareUnsigned(previousPosition, position) > 0)) {
+            throw new IOException("the row of position " + Positions.formatHex(previousPosition) + " or "
+                    + Positions.formatHex(position) + " is stored at another position; run `shardfence scrub start`");
         }
-        return current;
+        previousKey = key;
+        previousPosition = position;
     }
 
     private void addRuns() {
@@ -135,14 +152,6 @@ public final class PartWriter {
         CompletableFuture<CutPage> page = new CompletableFuture<>();
         source.reader().readPage(run.getDeleteVersion(), from, page::complete);
         return page;
-    }
-
-    private void addRow(long position, Row row) {
-        part.setRowCount(part.getRowCount() + 1)
-                .setByteCount(part.getByteCount()
-                        + row.getKey().size()
-                        + row.getValue().size());
-        file.addRow(position, row);
     }
 
     private void finishFile(BackupRun.Builder run, @Nullable RowCursor next) throws IOException, InterruptedException {
@@ -203,7 +212,7 @@ public final class PartWriter {
     }
 
     private DataFile createDataFile() {
-        return repository.createDataFile(directory, slabs);
+        return repository.createDataFile(directory, slabs, compressors);
     }
 
     private String getProgressFile() {

@@ -1,5 +1,7 @@
 package io.shardfence.backup.repository;
 
+import java.util.concurrent.Executor;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
@@ -137,11 +139,11 @@ public final class Repository implements AutoCloseable {
         return new FileBuffer(file, codec);
     }
 
-    DataFile createDataFile(String directory, SlabPool slabs) {
+    DataFile createDataFile(String directory, SlabPool slabs, Executor compressors) {
         return new DataFile(
                 createFileBuffer(FileBuffer.createUniqueName(directory + "/rows")),
                 DataFile.REPOSITORY_BLOCK_BYTES,
-                slabs::copyBlob);
+                slabs::copyBlob, compressors);
     }
 
     void writeFile(FileBuffer buffer) throws IOException {
