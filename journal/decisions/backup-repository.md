@@ -12,7 +12,7 @@ layer, and merges. That makes moves irrelevant, and `export --key` took 1.1 s on
 
 The cost was that an incremental backup scanned every row on the servers, until it [skipped old files](incremental-reads.md).
 
-A chain ends after 32 layers. Having a thirtieth of the shards upload in full each night would spread that load, but on 4 shards it adds 25% to one
+Without [merges](layer-merges.md), a chain ends after 32 layers. Having a thirtieth of the shards upload in full each night would spread that load, but on 4 shards it adds 25% to one
 night, and moving chunks could dodge it for ever.
 
 ## Concurrency without locks

@@ -11,10 +11,27 @@ The replicated state has the schedule, the cut time and duration of its last pub
 A backup begins a quarter of the interval, plus twice the last duration, before the newest cut would be too old. The quarter covers an election and a repeated cut. In the simulator, with an interval of 20 s and a crash of
 the coordinator's leader or a shard's leader every 13 s, the age stays below the interval (`RepositoryJobTest`).
 
-Verifying and pruning after every backup would read every kept manifest 288 times a day. A fixed hourly period would not suit short intervals. So they run for at most a tenth of the time.
+Verifying and pruning after every backup would read every kept manifest 288 times a day. A fixed hourly period would not suit short intervals. So each runs for at most a tenth of the time.
 
 `--keep-within` counts from the newest backup, and not from the clock, so a month without backups does not make a prune delete all but one. It uses the time in the id, which needs no intact manifest.
+The first backup after a longer gap still replaced all others. Not counting long gaps would keep everything if the interval exceeds the period, so it keeps the last backup before the period instead.
+
+## A later copy of the repository
+
+A schedule's one marker is in every later copy, so a server that saw such a copy could publish a backup there. Each scheduled job now has a marker that a server writes, and that server may itself see the copy.
+
+| Option | Verdict |
+|---|---|
+| Require the schedule's last backup | Misses a copy from after that backup. |
+| Require most servers to find the new marker | Accepts an old copy while the other servers lack their mount. |
+| **Both** | Chosen. Without a majority, a server that did not find the marker writes the next one. |
+
+## Records
+
+A backup every 5 minutes added about 3,000 records a day to the jobs and the audit log. Leaving them out of the lists would still fill the store, and an operator needs the recent ones, so the last 2,048 stay.
+They are deleted only after a published backup, because its preparation decides on unfinished backups by these records. The leader marks them in the log entry, since a caller's name could be forged.
+An abort of a deleted job cannot answer `not_found`, which promises that the job had no effect, so it is `rejected`.
 
 ## Not done
 
-Each backup places a hold for its cut, which aborts the open moves but keeps their copies. A pause of commits alone would be cheaper. The schedule is not stored on the servers, so it is lost with all coordinators' disks.
+Each backup places a hold for its cut, which aborts the open moves but keeps their copies. A pause of commits alone would be cheaper.

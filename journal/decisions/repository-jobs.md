@@ -30,13 +30,16 @@ Backup queries no longer pass the server's read scheduler, where each counted as
 Beginning the cut again has a price, which the simulator found at seed 92: with a new leader every 3 s and one server that was alive but silent, the probes took 5 s and no backup ever got past them.
 A probe now gives up on a server after one unanswered call of 1.5 s. Leaderships that are shorter than the steps before the cut still starve a backup.
 
-## The child process
+## No child process
 
-The routes for backup, list, verify, prune and schedule run their command on a thread of the node, with the job's id, so any node can repeat the request. Restore, export and import keep the child JVM:
-they sort or stream rows in the command, an import with up to a quarter of the heap, and a node exits when its 2 GiB are used up.
+The HTTP routes run their command on a thread of the node. Restore, export and import first kept a child JVM, because a node exits when its heap is used up. But a restore only watches its job, an export streams,
+and only an import sorts. So an import now gets a sixteenth of the heap, and the lock file, the pipe of the lease and the child's login are gone. The end of the lease interrupts the thread, where it ended the process.
+
+## Which replica uploads
+
+On 12 machines of one core, the median server finished a full backup after 41 s and the last after more than 100 s. Only leaders uploaded, and by reading, the voter that was first in the list confirmed every page.
+The coordinator now gives each server two uploads at a time, first of the shards that it leads, and each voter asks the next one by id. A new leader of the coordinators may assign a running upload to another replica, which repeats at most that shard's remaining work.
 
 ## Not done
 
-- Increments do not run during a full upload, and no layer supersedes others, so every 32nd backup is full.
-- One server checks the existence of every file of the chain, twice for each backup: two requests for each shard and layer.
-- The cut has run with 12 shards in the simulator, and not with thousands.
+- The cut has run with 120 shards, and not with thousands.

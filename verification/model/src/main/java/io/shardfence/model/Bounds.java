@@ -134,6 +134,8 @@ enum Bounds {
     LOST_NODES_WITH_WITNESSES(Specification.LOST_NODES, "hasWitnesses = true"),
     BACKUP_CUT(Specification.CUT, "maxFaults = 2"),
     REPOSITORY_JOBS(Specification.JOB, "maxFaults = 2"),
+    INCREMENTAL_BACKUPS(Specification.INCREMENTS, "maxLosses = 1"),
+    MERGED_LAYERS(Specification.LAYERS, "mayDamage = true"),
     DONOR_ROLLBACK(Specification.HISTORY, "rollbackCount = 1"),
     THREE_RESTORERS(RESTORE, "mayAbandon = true"),
     RESTORE_JOB(Specification.LOAD, "imports = false"),

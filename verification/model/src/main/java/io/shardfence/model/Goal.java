@@ -54,6 +54,8 @@ enum Goal {
     COPY_RESUMES_AFTER_ROLLBACK(Bounds.DONOR_ROLLBACK, "CopyResumesAfterRollback"),
     INCREMENT_FOLLOWS_ROLLBACK(Bounds.DONOR_ROLLBACK, "IncrementFollowsRollback"),
     RESUMED_RESTORE_FINISHES(Bounds.THREE_RESTORERS, "ResumedRestoreFinishes"),
+    DELETE_FOLLOWS_FAILED_BACKUP(Bounds.INCREMENTAL_BACKUPS, "DeleteFollowsFailedBackup"),
+    MERGE_FREES_INPUTS(Bounds.MERGED_LAYERS, "MergeFreesInputs"),
     DISCARDED_RESTORE_FINISHES(Bounds.RESTORE_JOB, "DiscardedRestoreFinishes"),
     MERGED_IMPORT_COMMITS(Bounds.IMPORT_JOB, "MergedImportCommits"),
     SPLIT_ENDS_PREPARED_MOVE(Bounds.CONCURRENT_MOVES, "SplitEndsPreparedMove"),

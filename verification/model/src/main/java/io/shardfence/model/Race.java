@@ -284,6 +284,27 @@ public enum Race implements KnownRace {
             Bounds.REPOSITORY_JOBS,
             "VisibleBackupIsWhole",
             "A prune deletes files without listing the repository again."),
+    UNCONFIRMED_BACKUP_ROWS(Bounds.INCREMENTAL_BACKUPS, "IncrementIsExact", "No second replica reads a backup's rows."),
+    ONLY_OWN_DELETE_VERSIONS(
+            Bounds.INCREMENTAL_BACKUPS,
+            "IncrementIsExact",
+            "An upload confirms only the versions of which it has delete records."),
+    INCREMENT_WITHOUT_RECORDS(
+            Bounds.INCREMENTAL_BACKUPS,
+            "IncrementIsExact",
+            "A shard that has dropped delete records uploads only its changes."),
+    RECORDS_EXPIRE_BY_COUNT(
+            Bounds.INCREMENTAL_BACKUPS,
+            "BaseKeepsItsDeletes",
+            "Failed backups make a shard drop the delete records since the base."),
+    MERGE_DROPS_DELETES(
+            Bounds.MERGED_LAYERS, "MergedBackupIsExact", "A merge drops deletes although older layers remain."),
+    MERGE_HAS_OWN_DIRECTORY(
+            Bounds.MERGED_LAYERS, "MergedBackupIsExact", "A prune deletes a merged layer that a later backup uses."),
+    MERGE_COUNTS_AS_SHARED(
+            Bounds.MERGED_LAYERS,
+            "IntactBackupSurvives",
+            "A prune deletes the inputs of a merged layer that nothing has read."),
     CURSOR_IS_A_COUNT(
             Bounds.DONOR_ROLLBACK, "CommitKeepsRows", "A donor resumes at any change count that it has reached."),
     CURSOR_OMITS_LATER_READS(

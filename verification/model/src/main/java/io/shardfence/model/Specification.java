@@ -36,6 +36,8 @@ enum Specification {
     SLOTS("slots.pml", "SEGMENTS 2"),
     CUT("cut.pml", "ATTEMPTS 2"),
     JOB("job.pml", "BACKUPS 3"),
+    INCREMENTS("increments.pml", "MAX_VERSION 4"),
+    LAYERS("layers.pml", "BACKUPS 5"),
     HISTORY("history.pml", "MAX_INDEX 5"),
     LOAD("load.pml", "SEGMENTS 2"),
     SPLIT("split.pml", "MOVES 3"),

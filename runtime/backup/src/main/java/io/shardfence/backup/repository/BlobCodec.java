@@ -1,13 +1,11 @@
 package io.shardfence.backup.repository;
 
-import io.shardfence.api.admin.AdminException;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.shardfence.api.admin.AdminException;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
@@ -25,7 +23,6 @@ final class BlobCodec {
     private static final int NONCE_BYTES = 12;
     private static final int TAG_BYTES = 16;
     private static final SecureRandom RANDOM = new SecureRandom();
-    
 
     private final ByteString key;
 
@@ -46,9 +43,9 @@ final class BlobCodec {
 
     ByteString encodeBlob(byte[] message, String file, long offset) {
         return encodeFrame(ZstdFrames.compressMessage(message), message.length, file, offset);
-}
+    }
 
-ByteString encodeFrame(byte[] frame, int messageBytes, String file, long offset) {
+    ByteString encodeFrame(byte[] frame, int messageBytes, String file, long offset) {
         byte[] blob = new byte[getPayloadOffset() + frame.length + (key.isEmpty() ? 0 : TAG_BYTES) + Integer.BYTES];
         ByteBuffer buffer = ByteBuffer.wrap(blob).put(VERSION).putInt(messageBytes);
         if (key.isEmpty()) {
@@ -70,7 +67,8 @@ ByteString encodeFrame(byte[] frame, int messageBytes, String file, long offset)
     /** Overwrites {@code blob}, and throws an exception that names {@code file} unless the blob is intact. */
     byte[] decodeBlob(byte[] blob, String file, long offset) {
         try {
-            return ZstdFrames.decompressFrame(decodeFrame(blob, file, offset), ByteBuffer.wrap(blob).getInt(1));
+            return ZstdFrames.decompressFrame(
+                    decodeFrame(blob, file, offset), ByteBuffer.wrap(blob).getInt(1));
         } catch (ZstdException e) {
             throw createCorruption(file, offset, e);
         }
@@ -93,7 +91,7 @@ ByteString encodeFrame(byte[] frame, int messageBytes, String file, long offset)
                     ? end - start
                     : createCipher(Cipher.DECRYPT_MODE, blob, file, offset)
                             .doFinal(blob, start, end - start, blob, start);
-return ByteBuffer.wrap(blob, start, length);
+            return ByteBuffer.wrap(blob, start, length);
         } catch (GeneralSecurityException e) {
             throw createCorruption(file, offset, e);
         }

@@ -1,20 +1,19 @@
 package io.shardfence.backup.repository;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Future;
-import java.util.Queue;
-import java.io.IOException;
-import java.io.InterruptedIOException;
-import java.util.ArrayDeque;
+import com.google.protobuf.ByteString;
 import io.shardfence.api.backup.ParallelTasks;
 import io.shardfence.protocol.wire.BlobReference;
-
-import com.google.protobuf.ByteString;
 import io.shardfence.protocol.wire.BlobSpan;
 import io.shardfence.protocol.wire.BlockIndex;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.RowList;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.function.UnaryOperator;
 
 /** The blocks and the index of one data file, in memory. */
@@ -26,15 +25,15 @@ final class DataFile {
     private static final int ROW_OVERHEAD_BYTES = 16;
 
     /** Enough to keep the threads of an upload's {@code compressors} busy. */
-private static final int MAX_PENDING_BLOCK_COUNT = 6;
+    private static final int MAX_PENDING_BLOCK_COUNT = 6;
 
-private final FileBuffer buffer;
+    private final FileBuffer buffer;
     private final int maxBlockBytes;
     private final UnaryOperator<ByteString> blobCopier;
     private final BlockIndex.Builder index = BlockIndex.newBuilder();
     private final Executor compressors;
-private final Queue<PendingBlock> pendingBlocks = new ArrayDeque<>();
-private final RowList.Builder block = RowList.newBuilder();
+    private final Queue<PendingBlock> pendingBlocks = new ArrayDeque<>();
+    private final RowList.Builder block = RowList.newBuilder();
     private final BlobSpan.Builder blockSpan = BlobSpan.newBuilder();
     private int blockBytes;
 
@@ -76,8 +75,8 @@ private final RowList.Builder block = RowList.newBuilder();
 
     /** Appends the index, and returns the file's entry in its run. The file must not be empty. */
     BlobSpan finishFile() throws IOException {
-finishBlock();
-appendBlocks(0);
+        finishBlock();
+        appendBlocks(0);
         return BlobSpan.newBuilder()
                 .setBlob(buffer.appendBlob(index.build()))
                 .setFirstPosition(index.getBlocks(0).getFirstPosition())
@@ -100,11 +99,13 @@ appendBlocks(0);
     /** Appends the blocks that are compressed, and waits until at most {@code maxPendingCount} others remain. */
     private void appendBlocks(int maxPendingCount) throws IOException {
         while (pendingBlocks.size() > maxPendingCount
-                || (!pendingBlocks.isEmpty() && pendingBlocks.element().message().isDone())) {
+                || (!pendingBlocks.isEmpty()
+                        && pendingBlocks.element().message().isDone())) {
             PendingBlock oldest = pendingBlocks.remove();
             try {
                 BlobReference blob = buffer.appendBlob(ParallelTasks.awaitTask(oldest.message()), blobCopier);
-                index.addBlocks(oldest.positions().toBuilder().setBlob(blob.toBuilder().clearFile()));
+                index.addBlocks(
+                        oldest.positions().toBuilder().setBlob(blob.toBuilder().clearFile()));
             } catch (InterruptedException e) {
                 Thread.currentThread().interrupt();
                 throw new InterruptedIOException("interrupted during the compression of " + buffer.getName());

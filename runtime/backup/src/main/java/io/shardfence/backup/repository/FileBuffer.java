@@ -1,9 +1,8 @@
 package io.shardfence.backup.repository;
 
-import io.shardfence.api.admin.AdminException;
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import io.shardfence.api.admin.AdminException;
 import io.shardfence.protocol.wire.BlobReference;
 import java.util.HexFormat;
 import java.util.UUID;
@@ -36,10 +35,10 @@ final class FileBuffer {
     }
 
     static AdminException createMemoryDamage(String file) {
-return Repository.createDamage(file, "was damaged in memory before it was written");
-}
+        return Repository.createDamage(file, "was damaged in memory before it was written");
+    }
 
-String getName() {
+    String getName() {
         return name;
     }
 
@@ -59,7 +58,8 @@ String getName() {
                 .setHash(message.messageHash);
         ByteString blob = copier.apply(codec.encodeFrame(message.frame, message.messageBytes, name, contents.size()));
         // The blob's own checksum would not reveal damage during encryption.
-        if (LongHashFunction.xx().hashBytes(codec.decodeFrame(blob.toByteArray(), name, contents.size())) != message.frameHash) {
+        if (LongHashFunction.xx().hashBytes(codec.decodeFrame(blob.toByteArray(), name, contents.size()))
+                != message.frameHash) {
             throw createMemoryDamage(name);
         }
         contents = contents.concat(blob);

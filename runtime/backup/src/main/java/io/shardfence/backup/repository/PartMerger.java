@@ -104,10 +104,11 @@ final class PartMerger {
 
         private RunWriter createRunWriter() {
             SlabPool slabs = new SlabPool();
-            return new RunWriter(() -> repository.createDataFile(directory, slabs, Runnable::run), MAX_FILE_BYTES, file -> {
-                repository.writeFile(file);
-                slabs.sealSlabs().run();
-            });
+            return new RunWriter(
+                    () -> repository.createDataFile(directory, slabs, Runnable::run), MAX_FILE_BYTES, file -> {
+                        repository.writeFile(file);
+                        slabs.sealSlabs().run();
+                    });
         }
     }
 }

@@ -1,7 +1,5 @@
 package io.shardfence.backup.repository;
 
-import java.util.List;
-
 import com.google.protobuf.ByteString;
 import io.shardfence.api.backup.Failures;
 import io.shardfence.api.backup.ParallelTasks;
@@ -19,6 +17,7 @@ import io.shardfence.protocol.wire.WorkProgress;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -49,15 +48,15 @@ public final class PartWriter {
 
     private final ExecutorService writers = Executors.newFixedThreadPool(MAX_PENDING_FILE_COUNT);
     private final ExecutorService compressors = Executors.newFixedThreadPool(COMPRESSOR_COUNT);
-private final Queue<PendingFile> pendingFiles = new ArrayDeque<>();
+    private final Queue<PendingFile> pendingFiles = new ArrayDeque<>();
     private final SlabPool slabs = new SlabPool();
     private DataFile file;
     private long storedRowCount;
 
-/** Of the last row in the current run. */
-private @Nullable ByteString previousKey;
+    /** Of the last row in the current run. */
+    private @Nullable ByteString previousKey;
 
-private long previousPosition;
+    private long previousPosition;
 
     /** {@code progress} is true once this file and all earlier ones are written. */
     private record PendingFile(Future<?> write, BackupPart progress, Runnable slabRelease) {}
@@ -82,7 +81,7 @@ private long previousPosition;
             awaitFiles(0);
         } finally {
             writers.shutdownNow();
-compressors.shutdownNow();
+            compressors.shutdownNow();
         }
         writeSummary();
     }
@@ -98,7 +97,7 @@ compressors.shutdownNow();
                 RowCursor next = page.next();
                 part.setUnconfirmed(part.getUnconfirmed() || page.unconfirmed());
                 request = next == null ? null : requestPage(run, next);
-addRows(page.rows().get());
+                addRows(page.rows().get());
                 if (next == null || file.getByteCount() >= maxFileBytes) {
                     finishFile(run, next);
                 }
@@ -122,7 +121,8 @@ addRows(page.rows().get());
     }
 
     private static void checkRow(long position, Row row) throws IOException {
-        if (row.hasChecksum() && row.getChecksum() != RowChecksums.computeChecksum(position, row.getKey(), row.getValue())) {
+        if (row.hasChecksum()
+                && row.getChecksum() != RowChecksums.computeChecksum(position, row.getKey(), row.getValue())) {
             throw new IOException("the row of position " + Positions.formatHex(position)
                     + " no longer matches its checksum; check this machine's memory");
         }

@@ -1,7 +1,5 @@
 package io.shardfence.backup.repository;
 
-import java.util.concurrent.Executor;
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
@@ -18,6 +16,7 @@ import java.io.InterruptedIOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -143,7 +142,8 @@ public final class Repository implements AutoCloseable {
         return new DataFile(
                 createFileBuffer(FileBuffer.createUniqueName(directory + "/rows")),
                 DataFile.REPOSITORY_BLOCK_BYTES,
-                slabs::copyBlob, compressors);
+                slabs::copyBlob,
+                compressors);
     }
 
     void writeFile(FileBuffer buffer) throws IOException {

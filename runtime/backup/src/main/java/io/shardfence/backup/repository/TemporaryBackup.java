@@ -64,7 +64,9 @@ public final class TemporaryBackup implements BlobReader.FileReader, Closeable {
 
     public RunWriter createRun() {
         return new RunWriter(
-                () -> new DataFile(createFile(), BLOCK_BYTES, UnaryOperator.identity(), Runnable::run), FILE_BYTES, this::writeFile);
+                () -> new DataFile(createFile(), BLOCK_BYTES, UnaryOperator.identity(), Runnable::run),
+                FILE_BYTES,
+                this::writeFile);
     }
 
     /** Returns one run with the rows of {@code runs}, of which the first one with a key prevails. */

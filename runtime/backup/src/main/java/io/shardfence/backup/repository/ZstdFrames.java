@@ -1,11 +1,10 @@
 package io.shardfence.backup.repository;
 
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-
-import java.nio.ByteBuffer;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
+import java.nio.ByteBuffer;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** Gives Zstandard direct buffers. It would pin an array, and a preempted thread of low priority would then hold up the garbage collector. */
 final class ZstdFrames {
@@ -30,8 +29,9 @@ final class ZstdFrames {
             return Zstd.compress(message, LEVEL);
         }
         Buffers buffers = takeBuffers();
-        byte[] frame = new byte[checkSize(Zstd.compressDirectByteBuffer(
-                buffers.output(), 0, BUFFER_BYTES, buffers.input().put(0, message), 0, message.length, LEVEL))];
+        byte[] frame = new byte
+                [checkSize(Zstd.compressDirectByteBuffer(
+                        buffers.output(), 0, BUFFER_BYTES, buffers.input().put(0, message), 0, message.length, LEVEL))];
         buffers.output().get(0, frame);
         FREE_BUFFERS.add(buffers);
         return frame;
@@ -47,7 +47,8 @@ final class ZstdFrames {
         }
         Buffers buffers = takeBuffers();
         buffers.input().put(0, frame, frame.position(), frameBytes);
-        int byteCount = checkSize(Zstd.decompressDirectByteBuffer(buffers.output(), 0, messageBytes, buffers.input(), 0, frameBytes));
+        int byteCount = checkSize(
+                Zstd.decompressDirectByteBuffer(buffers.output(), 0, messageBytes, buffers.input(), 0, frameBytes));
         buffers.output().get(0, message, 0, byteCount);
         FREE_BUFFERS.add(buffers);
         return message;
@@ -55,7 +56,9 @@ final class ZstdFrames {
 
     private static Buffers takeBuffers() {
         Buffers free = FREE_BUFFERS.poll();
-        return free != null ? free : new Buffers(ByteBuffer.allocateDirect(BUFFER_BYTES), ByteBuffer.allocateDirect(BUFFER_BYTES));
+        return free != null
+                ? free
+                : new Buffers(ByteBuffer.allocateDirect(BUFFER_BYTES), ByteBuffer.allocateDirect(BUFFER_BYTES));
     }
 
     private static int checkSize(long result) {

@@ -1,0 +1,55 @@
+# Merging layers in the repository
+
+## Problem
+
+Every 32nd backup was full, and no other ran meanwhile. At 100 TB a full upload takes at least 29 minutes, so a schedule of 5 minutes missed its recovery point every 160 minutes, and uploaded 16 TiB nine times a day.
+Shards kept the deletes of 16 row versions, and every attempt takes a version. So 16 failed backups, or a schedule to another repository, also made a backup full. One server checked every file of the chain twice for each backup.
+
+## Options
+
+Compared by reasoning. Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Cumulative increments from the servers, each superseding the smaller ones | A day's layer scans a fifth of the store on two replicas, and would delay the next increment. Deletes and marks must last for the whole base. |
+| A full upload beside the increments | Its cut stays pinned for hours on every replica, and a restart of two loses it. It also needs the substitution of layers that a merge needs. |
+| A merge as the last stage of a backup | An abort would be too late for hours, and its failure would fail a published backup. |
+| **A merge job, whose result the next backup uses** | Chosen. It reads no server's disk, resumes by part, and the base of a backup is always its predecessor. |
+
+The price is that old rows are never read from the cluster again, and that an unconfirmed shard stays so until `backup --full`.
+
+## No pin
+
+The first plan pinned the inputs as a restore does, which needs an owner that can die. Instead the result lies in the directory of its newest input. A prune deletes that directory only if no backup has the input,
+and only a backup whose base has it uses the result. A failed merge leaves its files there until that layer is replaced. `layers.pml` has a race for a directory of its own.
+
+That placement would have lost data. A prune does not read the layers that all deleted backups share, and it identified a layer by its backup's id. It would have taken a merged layer for its input, and deleted the intact inputs of a damaged merge.
+It now compares directories (`pruneKeepsTheInputsOfADamagedMerge`, and the race `merge-counts-as-shared`).
+
+## What to merge
+
+Find the oldest layer, from the eighth on, that is no larger than all newer ones together, and merge down to it. Fixed levels by age would not bound the count after uneven changes.
+By calculation, a month of equal increments at 5 minutes has at most 17 layers, and each changed byte is written about 6 times. Deletes are too small to trigger that rule, so the base is also merged after 30 days.
+
+A merge keeps the parts of its newest layer. Equal ranges of positions would give shorter chunk lists, but with scattered chunks every item would read every part of the small layers.
+Chunks for which an input has all rows get a separate part, without deletes.
+
+## Checks of files
+
+At 4,000 shards and 18 layers, one check is 144,000 requests. All servers now share it for a command's backup. A schedule would repeat it 288 times a day, so it leaves it to its verifications,
+and its prune checks only the successors of the deleted backups and the layers that prove them replaceable. A scheduled backup can so be published on a missing file, as it could on a corrupt one, until the next verification.
+
+## Delete records
+
+The coordinator records each repository's base version, and sends the lowest with the row version. A shard keeps between 16 and 512 versions: each delete loops over them, and a move has a key range for each.
+A repository without a backup for 8 days no longer counts, so that deleted keys leave the disks.
+
+## Results
+
+`python3 -m regressions merged-backups` took a backup each second through a reshard, step-downs, SIGKILL and an empty disk. All 106 exports equalled the writes, only the first backup was full, and its files were pruned.
+`LayerMergeTest` compares 200 backups with the truth, under moves, splits, full uploads of single shards, overlapping merges and prunes.
+
+## Not done
+
+- No merge has run with more than a few shards, or on S3. Each item reads all input layers' chunk lists.
+- The servers' verification follows `--server-rate` and the threads' priority, and not the latency budget, which controls only the disk and the transfers.
