@@ -34,6 +34,14 @@ Clients of the slow server's own router stay slow.
 
 Probes began only once every link had lost a heartbeat, and 1 of 200 simulated runs took over 10 s. They now begin at half of the links: the longest of 200 took 9.5 s, and 4 instead of 18 took over 8 s.
 
+## A server that is slow because it leads
+
+Among 400 one-core servers, one lost a quarter of its core to its host. It judged itself slow, handed over, looked normal for the 30 s that recovery then took, and got its shards back.
+That happened six times in nine minutes, with relapses 14 to 97 s after the recovery, and the run's slowest writes, of 18 s, were to its shards.
+
+A relapse within 2 minutes now multiplies the delay by 4, up to 8 minutes. A threshold for recovery below that for slowness would not help a server that is normal without load: another one had round trips of 8 to 10 ms then.
+The cost is that `status` can name a server as slow for 8 minutes after its fault has ended. This was tested in the simulator only.
+
 ## Not covered
 
 Reads that are slow but below 2 s, a slow processor, a group of two, and loss of a few percent.

@@ -71,6 +71,26 @@ class SlowServerTest {
         assertNoElection();
     }
 
+    /** It leads at the start, after 30 s, and after another 2 minutes. The next delay is 8 minutes. */
+    @Test
+    void serverThatIsSlowOnlyWhileItLeadsTakesItsShardBackEverMoreRarely() {
+        int leadershipCount = 0;
+        boolean wasLeading = false;
+        for (int second = 0; second < 600; second++) {
+            boolean isLeading = cluster.findShardLeader(0).orElse(null) == leader;
+            if (isLeading && !wasLeading) {
+                leadershipCount++;
+                slowNode(leader, Slowness.DELAY);
+            } else if (!isLeading) {
+                servers.forEach(peer -> cluster.getNetwork().clearProfile(leader.getId(), peer.getId()));
+            }
+            wasLeading = isLeading;
+            cluster.getScheduler().runFor(1_000);
+        }
+
+        assertThat(leadershipCount).isEqualTo(3);
+    }
+
     @Test
     void oneSlowLinkCausesNoElection() {
         SimulatedNode follower = servers.get((servers.indexOf(leader) + 1) % servers.size());

@@ -25,7 +25,14 @@ public final class SlownessMonitor {
     /** The least number of peers to compare with. With one peer, either end of the link may be the cause of a delay. */
     private static final int MIN_PEER_COUNT = 2;
 
-    private static final long RECOVERY_DELAY_MS = 30_000;
+    /** How long a slow process must look normal before it leads again. */
+    private static final long MIN_RECOVERY_DELAY_MS = 30_000;
+
+    /** A process that is slow again this soon may be normal only while it leads nothing, so its next delay is longer. */
+    private static final long RELAPSE_WINDOW_MS = 120_000;
+
+    private static final int RECOVERY_DELAY_GROWTH = 4;
+    private static final long MAX_RECOVERY_DELAY_MS = 480_000;
 
     private final HostContext host;
     /** The peers that have sent a heartbeat recently. */
@@ -39,6 +46,8 @@ public final class SlownessMonitor {
     private long longestPauseMs;
     private long lastTickMs;
     private long lastSlowMs;
+    private long recoveryDelayMs = MIN_RECOVERY_DELAY_MS;
+    private long relapseWindowEndMs = Long.MIN_VALUE;
     private long slowRoundTripMs;
     private boolean needsProbes;
 
@@ -98,9 +107,15 @@ public final class SlownessMonitor {
                 exceedsPeers(getMedianLinkPeakMs() - pauseDuration.maxSampleMs, RaftHeartbeat::getSlowRoundTripMs);
         SlowResource found = findSlowResource();
         if (found != SlowResource.SLOW_RESOURCE_NONE) {
+            if (!isSlow(host.nodeId)) {
+                recoveryDelayMs = nowMs < relapseWindowEndMs
+                        ? Math.min(MAX_RECOVERY_DELAY_MS, RECOVERY_DELAY_GROWTH * recoveryDelayMs)
+                        : MIN_RECOVERY_DELAY_MS;
+            }
             lastSlowMs = nowMs;
             setSlowResource(found);
-        } else if (nowMs - lastSlowMs >= RECOVERY_DELAY_MS) {
+        } else if (isSlow(host.nodeId) && nowMs - lastSlowMs >= recoveryDelayMs) {
+            relapseWindowEndMs = nowMs + RELAPSE_WINDOW_MS;
             setSlowResource(found);
         }
     }
