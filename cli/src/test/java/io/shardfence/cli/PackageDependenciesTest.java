@@ -34,7 +34,7 @@ class PackageDependenciesTest {
     /** Each argument is a module's root package and its layers, from the lowest. Packages of one layer are independent. */
     @ParameterizedTest
     @CsvSource({
-        "raft, . < log < context < replication < recovery < snapshot election < host < volume",
+        "raft, . < log < context < replication < recovery < snapshot election < host < lost volume",
         "shard, state < context < copy scrub < load request < backup < query < node",
         "storage.rocks, database < monitor overlay < view < write < snapshot reclaim < .",
         "coordinator, state < monitor < context < space recovery volume < move < job repository < balance placement"

@@ -29,13 +29,16 @@ final class AddressReuse {
                 throw new IllegalArgumentException(refusal + ", which is up; " + remedy);
             }
             Set<String> liveNames = liveNodes.stream().map(NodeSummary::getName).collect(Collectors.toSet());
+            boolean isLost = node.isMemberOf(
+                    reply.getNodesList().stream().filter(NodeSummary::hasLost).toList());
             boolean haveQuorums = true;
             for (ShardSummary shard : reply.getShardsList()) {
-                // Every quorum that excludes a member has at least two others.
+                // Every quorum that excludes a member has at least two others, unless `recover --lost-nodes` has named
+                // it.
                 boolean canElect = shard.getReplicasList().stream()
                                 .filter(liveNames::contains)
                                 .count()
-                        >= 2;
+                        >= (isLost ? 1 : 2);
                 // The spare count ignores the fence of a restore, but may be from a leader that has died since.
                 boolean hasQuorum =
                         canElect && liveNames.contains(shard.getLeader()) && shard.getSpareReplicaCount() >= 0;

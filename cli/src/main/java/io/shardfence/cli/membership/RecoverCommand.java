@@ -11,6 +11,7 @@ import io.shardfence.config.ClusterFile;
 import io.shardfence.config.NodeEntry;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.wire.CommandReply;
+import io.shardfence.protocol.wire.LostNodesReply;
 import io.shardfence.protocol.wire.RecoverCoordinatorsReply;
 import io.shardfence.protocol.wire.RecoverReply;
 import io.shardfence.protocol.wire.WaitingGroup;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(description = {"Let groups go on without the peers that their recovery waits for.", RecoverCommand.WARNING})
@@ -42,8 +44,14 @@ public final class RecoverCommand extends ChangeCommand {
             description = "Instead, rebuild coordinators whose disks are lost or outdated from the shards.")
     private boolean coordinators;
 
+    @Mixin
+    private LostNodesOptions lostNodes = new LostNodesOptions();
+
     @Override
     protected int runCommand(AdminClient admin) {
+        if (lostNodes.checkSelection()) {
+            return recoverLostNodes(admin);
+        }
         if (resumeHistory) {
             return resumeHistory(admin);
         } else if (findId() != null) {
@@ -86,9 +94,46 @@ public final class RecoverCommand extends ChangeCommand {
         printResult(
                 result.build(),
                 () -> groups.isEmpty()
-                        ? "No reachable node waits for a peer, so nothing was changed."
+                        ? "No reachable node waits for a peer, so nothing was changed. If a group has no quorum, start its nodes, or"
+                                + " use --lost-nodes; `status` names them."
                         : describeResult(result.build()));
-        return result.getRefusedGroupsCount() == 0 ? ExitCodes.OK : ExitCodes.REFUSED;
+        return result.getRecoveredGroupsCount() > 0 && result.getRefusedGroupsCount() == 0
+                ? ExitCodes.OK
+                : ExitCodes.REFUSED;
+    }
+
+    private int recoverLostNodes(AdminClient admin) {
+        if (trustDisks || coordinators || resumeHistory || nodeName != null || findId() != null) {
+            throw new IllegalArgumentException(
+                    "--lost-nodes excludes --trust-disks, --coordinators, --resume-history, --node and --id");
+        }
+        LostNodesReply reply = lostNodes.runRecovery(
+                admin,
+                getClusterFile(),
+                getTimeout(),
+                groups -> printNotice(
+                        "Giving up " + lostNodes.joinNames() + ":\n" + LostNodesText.describeGroups(groups)));
+        printResult(
+                reply,
+                () -> LostNodesText.describeGroups(reply.getGroupsList()) + "\n"
+                        + LostNodesText.describeIncompleteRanges(reply.getIncompleteRangesList())
+                        + describeNextStep(reply));
+        if (lostNodes.isDryRun() || (reply.getFinished() && !reply.hasProblem())) {
+            return ExitCodes.OK;
+        }
+        return reply.getFinished() ? ExitCodes.REFUSED : ExitCodes.RETRYABLE;
+    }
+
+    private String describeNextStep(LostNodesReply reply) {
+        if (lostNodes.isDryRun()) {
+            return "Nothing was changed. To give these nodes up for good, power their machines off, and run: "
+                    + formatCommand("recover --lost-nodes " + lostNodes.joinNames() + " --accept-data-loss");
+        } else if (!reply.getFinished()) {
+            return "Not finished, because " + Text.escapeUnprintable(reply.getProblem()) + ". Run the command again.";
+        }
+        return reply.hasProblem()
+                ? "Every group with a survivor has a leader, but " + Text.escapeUnprintable(reply.getProblem()) + "."
+                : "Done. The cluster refuses these nodes from now on. Run `node replace` or `node remove` for each, and wait for `health`.";
     }
 
     private int resumeHistory(AdminClient admin) {
@@ -106,11 +151,15 @@ public final class RecoverCommand extends ChangeCommand {
     }
 
     private static String describeResult(RecoverReply result) {
+        if (result.getRecoveredGroupsCount() + result.getRefusedGroupsCount() == 0) {
+            return "The replicas had stopped waiting by themselves, so nothing was changed.";
+        }
         String recovered = "Recovered " + Text.formatCount(result.getRecoveredGroupsCount(), "replica") + ".";
         return result.getRefusedGroupsCount() == 0
                 ? recovered
                 : recovered + " Trusting their disks cannot help "
                         + Text.formatCount(result.getRefusedGroupsCount(), "replica") + ".\n"
-                        + WaitingGroups.describeGroups(result.getRefusedGroupsList());
+                        + WaitingGroups.describeGroups(result.getRefusedGroupsList())
+                        + "\nIf the missing nodes are lost for good, use --lost-nodes.";
     }
 }

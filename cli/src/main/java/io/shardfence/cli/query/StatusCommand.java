@@ -12,6 +12,7 @@ import io.shardfence.cli.support.ShardLists;
 import io.shardfence.cli.support.Sizes;
 import io.shardfence.cli.support.Text;
 import io.shardfence.config.NodeEntry;
+import io.shardfence.protocol.RecoveryAdvice;
 import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.wire.BackupScheduleState;
 import io.shardfence.protocol.wire.ClockOffset;
@@ -65,7 +66,9 @@ public final class StatusCommand extends ClusterCommand {
                         .addAllWaitingGroups(groups)
                         .build(),
                 () -> OutcomeText.describeOutcome(outcome)
-                        + (groups.isEmpty() ? "" : "\n" + WaitingGroups.describeGroups(groups)));
+                        + (groups.isEmpty() ? "" : "\n" + WaitingGroups.describeGroups(groups))
+                        + "\nA majority of the coordinators must run. If the disks of most are lost for good, name them in "
+                        + RecoveryAdvice.formatLostNodesCommand(List.of("NAME,...")) + ".");
         return ExitCodes.RETRYABLE;
     }
 

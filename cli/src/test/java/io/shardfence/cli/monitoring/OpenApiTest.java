@@ -42,6 +42,7 @@ class OpenApiTest {
         sendPost(200, "/v1/settings", "{'id':'e','schedule':{'windows':['01:00-02:00'],'time_zone':'UTC'}}");
         sendPost(200, "/v1/shards", "{'id':'f','count':1}");
         sendPost(200, "/v1/recover", "{'trust_disks':true}");
+        sendPost(404, "/v1/recover/lost-nodes", "{'nodes':['absent'],'dry_run':true}");
         sendPost(409, "/v1/recover/coordinators", "{}");
         sendPost(200, "/v1/recover/resume-history", "{'id':'resume'}");
         sendPost(409, "/v1/restore/volumes", "{'id':'volumes'}");

@@ -23,6 +23,7 @@ public final class HttpApi {
     public static final PathTemplate NODE_PATH = new PathTemplate("/v1/node");
     public static final PathTemplate RECOVER_PATH = new PathTemplate("/v1/recover");
     public static final PathTemplate RELOAD_CREDENTIALS_PATH = new PathTemplate("/v1/credentials/reload");
+    public static final PathTemplate LOST_NODES_PATH = new PathTemplate("/v1/recover/lost-nodes");
     public static final PathTemplate SHARD_CHUNKS_PATH = new PathTemplate("/v1/shards/{shard}/chunks");
 
     private HttpApi() {}

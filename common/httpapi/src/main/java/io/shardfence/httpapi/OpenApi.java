@@ -11,6 +11,8 @@ import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CommandReply;
 import io.shardfence.protocol.wire.ErrorReply;
 import io.shardfence.protocol.wire.HealthReply;
+import io.shardfence.protocol.wire.LostNodesReply;
+import io.shardfence.protocol.wire.LostNodesRequest;
 import io.shardfence.protocol.wire.NodeReply;
 import io.shardfence.protocol.wire.RecoverReply;
 import io.shardfence.protocol.wire.RecoverRequest;
@@ -55,6 +57,12 @@ public final class OpenApi {
                 "reload_credentials",
                 List.of(),
                 ReloadCredentialsReply.getDescriptor());
+        api.addNodeOperation(
+                "POST",
+                HttpApi.LOST_NODES_PATH,
+                "recover_lost_nodes",
+                LostNodesRequest.getDescriptor().getFields(),
+                LostNodesReply.getDescriptor());
         List.of(BackupOperation.values()).forEach(api::addBackupOperation);
         return createObject(
                 "openapi", "3.1.0",

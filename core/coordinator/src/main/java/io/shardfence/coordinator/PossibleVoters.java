@@ -85,6 +85,7 @@ final class PossibleVoters implements GrowthEvidence {
         if (state != null) {
             nodes.removeIf(state.membership::wasAssigned);
             nodes.addAll(Membership.getMembers(state.getTopology(), NodeRole.NODE_ROLE_COORDINATOR));
+            state.getTopology().getLostNodesList().forEach(nodes::remove);
         }
         return nodes;
     }
@@ -93,6 +94,7 @@ final class PossibleVoters implements GrowthEvidence {
         return topology.get().getNodesList().stream()
                 .filter(node -> node.getRole() == NodeRole.NODE_ROLE_SERVER)
                 .map(NodeInfo::getId)
+                .filter(server -> !topology.get().getLostNodesList().contains(server))
                 .toList();
     }
 }

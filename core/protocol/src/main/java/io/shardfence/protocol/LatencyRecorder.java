@@ -4,28 +4,42 @@ import io.shardfence.protocol.wire.LatencyCounts;
 import io.shardfence.protocol.wire.LatencySource;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** Counts users' reads and writes by their duration. Any thread may record, without a lock or an allocation. */
+/** Counts users' reads and writes by their duration. Recording allocates nothing, and is as thread-safe as the {@link Counter}s. */
 public final class LatencyRecorder {
     private static final int FAILURE_INDEX = LatencyBuckets.COUNT;
     private static final int TOTAL_INDEX = FAILURE_INDEX + 1;
 
     private final LatencySource source;
-    private final Histogram reads = new Histogram(false);
-    private final Histogram writes = new Histogram(true);
+    private final Histogram reads;
+    private final Histogram writes;
 
+    /** A sum. Only the runtime may supply one that is safe for several threads. */
+    public interface Counter {
+        void add(long value);
+
+        long getSum();
+    }
+
+    /** For one thread. */
     public LatencyRecorder(LatencySource source) {
+        this(source, PlainCounter::new);
+    }
+
+    public LatencyRecorder(LatencySource source, Supplier<Counter> counterFactory) {
         this.source = source;
+        reads = new Histogram(false, counterFactory);
+        writes = new Histogram(true, counterFactory);
     }
 
     public void recordOperation(boolean isWrite, long durationUs, boolean isFailure) {
-        LongAdder[] counters = (isWrite ? writes : reads).counters;
-        counters[LatencyBuckets.findBucket(durationUs)].increment();
+        Counter[] counters = (isWrite ? writes : reads).counters;
+        counters[LatencyBuckets.findBucket(durationUs)].add(1);
         counters[TOTAL_INDEX].add(durationUs);
         if (isFailure) {
-            counters[FAILURE_INDEX].increment();
+            counters[FAILURE_INDEX].add(1);
         }
     }
 
@@ -44,18 +58,32 @@ public final class LatencyRecorder {
                 .toList();
     }
 
-    private final class Histogram {
-        final LongAdder[] counters =
-                Stream.generate(LongAdder::new).limit(TOTAL_INDEX + 1).toArray(LongAdder[]::new);
-        private final boolean isWrite;
-        private long[] takenValues = new long[counters.length];
+    private static final class PlainCounter implements Counter {
+        private long sum;
 
-        Histogram(boolean isWrite) {
+        @Override
+        public void add(long value) {
+            sum += value;
+        }
+
+        @Override
+        public long getSum() {
+            return sum;
+        }
+    }
+
+    private final class Histogram {
+        final Counter[] counters;
+        private final boolean isWrite;
+        private long[] takenValues = new long[TOTAL_INDEX + 1];
+
+        Histogram(boolean isWrite, Supplier<Counter> counterFactory) {
+            counters = Stream.generate(counterFactory).limit(TOTAL_INDEX + 1).toArray(Counter[]::new);
             this.isWrite = isWrite;
         }
 
         long[] readValues() {
-            return Arrays.stream(counters).mapToLong(LongAdder::sum).toArray();
+            return Arrays.stream(counters).mapToLong(Counter::getSum).toArray();
         }
 
         LatencyCounts takeIncrement() {

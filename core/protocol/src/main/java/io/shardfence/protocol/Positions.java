@@ -1,7 +1,9 @@
 package io.shardfence.protocol;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.List;
 import net.openhft.hashing.LongHashFunction;
 
 /** Maps keys to unsigned 64-bit positions. */
@@ -31,6 +33,16 @@ public final class Positions {
     /** Returns the XXH64 of all of the key, which tells apart the keys of one {@code {tag}}. */
     public static long hashWholeKey(ByteString key) {
         return XXH64.hashBytes(key.toByteArray());
+    }
+
+    /** Formats pairs of a first and a last position in the syntax of {@code --range}, whose end is exclusive. */
+    public static List<String> formatRanges(List<Long> positions) {
+        List<String> ranges = new ArrayList<>();
+        for (int index = 0; index + 1 < positions.size(); index += 2) {
+            long end = positions.get(index + 1) + 1;
+            ranges.add(formatHex(positions.get(index)) + ".." + (end == 0 ? "100%" : formatHex(end)));
+        }
+        return ranges;
     }
 
     public static String formatHex(long position) {

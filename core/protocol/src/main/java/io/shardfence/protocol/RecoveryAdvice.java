@@ -4,6 +4,7 @@ import io.shardfence.protocol.wire.DiskEvidence;
 import io.shardfence.protocol.wire.WaitingGroup;
 import io.shardfence.protocol.wire.WaitingReplica;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -17,6 +18,10 @@ public record RecoveryAdvice(IntFunction<String> nodeNames, IntPredicate isKnown
                     + " disks. To go back to the snapshots, stop all nodes, restore every volume again, and run `shardfence restore --volumes`. If the"
                     + " current disks are lost, " + TRUST_COMMAND
                     + " goes on, and loses the writes since the snapshots";
+
+    public static String formatLostNodesCommand(Collection<String> names) {
+        return "`shardfence recover --lost-nodes " + String.join(",", names) + " --dry-run`";
+    }
 
     public WaitingGroup describeWait(int node, WaitingReplica waiting) {
         WaitingGroup.Builder group = WaitingGroup.newBuilder()
@@ -46,7 +51,9 @@ public record RecoveryAdvice(IntFunction<String> nodeNames, IntPredicate isKnown
             missingNodes.addAll(waiting.getMissingCommitWitnessesList());
             group.setRemedy("it needs its third replica or one of its commit witnesses, so start one of "
                     + joinNames(missingNodes) + "; if that is impossible, " + TRUST_COMMAND
-                    + " goes on, and loses data if a remaining disk is old");
+                    + " goes on, and loses data if a remaining disk is old. If all three are lost for good, "
+                    + formatLostNodesCommand(
+                            missingNodes.stream().map(nodeNames::apply).toList()) + " says whether that could happen");
         } else {
             group.setRemedy("a commit witness has recorded entry " + waiting.getUnreachedWitnessIndex()
                     + ", which no replica that has answered holds; "

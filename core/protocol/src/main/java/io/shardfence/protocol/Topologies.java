@@ -204,6 +204,7 @@ public final class Topologies {
                 || (first.getChunkCount() == second.getChunkCount()
                         && first.getShardsCount() == second.getShardsCount()
                         && listNodeIds(first).equals(listNodeIds(second))
+                        && first.getLostNodesList().equals(second.getLostNodesList())
                         && IntStream.range(0, first.getShardsCount())
                                 .allMatch(shard -> haveSameReplicas(first.getShards(shard), second.getShards(shard))));
     }

@@ -10,11 +10,14 @@ import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.protocol.wire.VerificationReply;
 import io.shardfence.protocol.wire.VerificationRequest;
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Gets a node verified by a peer after each start, verifies peers in turn, and decides whose messages the node takes. A node
@@ -22,6 +25,7 @@ import java.util.function.IntPredicate;
  * It runs on the logic thread. See docs/concepts/histories.md and verification.pml.
  */
 public final class Verification {
+    private static final Logger LOG = LoggerFactory.getLogger(Verification.class);
     private static final long REQUEST_INTERVAL_MS = 250;
 
     /** Each round asks the coordinators, this many verified peers and this many servers that have connected. Successive rounds ask all. */
@@ -45,6 +49,10 @@ public final class Verification {
     private int roundCount;
     private boolean started;
     private boolean isSuperseded;
+    /** By lost node: when it may next be told so. */
+    private final Int2LongLinkedOpenHashMap lostNoticeTimesMs = new Int2LongLinkedOpenHashMap();
+
+    private boolean isLost;
 
     /** {@code isLoggedMember} tells whether the log of a local replica names a node, which the topology may not do yet. */
     public Verification(Environment env, NodeHistory history, IntPredicate isLoggedMember) {
@@ -73,6 +81,8 @@ public final class Verification {
 
     public void setTopology(Topology current) {
         topology = current;
+        lostNoticeTimesMs.keySet().retainAll(current.getLostNodesList());
+        current.getLostNodesList().forEach(node -> lostNoticeTimesMs.putIfAbsent((int) node, Long.MIN_VALUE));
         maxNodeId = Topologies.getMaxNodeId(current);
         history.setJoinId(current.getJoinIdsOrDefault(env.nodeId(), 0));
     }
@@ -104,6 +114,12 @@ public final class Verification {
 
     /** Handles the messages of this class, and returns whether the node must handle {@code message}. For a relay, {@code peer} is the last hop. */
     public boolean filterMessage(int peer, Envelope message) {
+        if (isLost) {
+            // It refuses these as any unverified server does, except those of `salvage`.
+            return message.hasDataRequest() || message.hasShardQuery();
+        } else if (!lostNoticeTimesMs.isEmpty() && isFromLostNode(peer, message)) {
+            return false;
+        }
         return switch (message.getBodyCase()) {
             case VERIFICATION_REQUEST -> {
                 onRequest(peer, message.getVerificationRequest());
@@ -120,6 +136,32 @@ public final class Verification {
             case RECOVERY -> peer > 0;
             default -> admitsPeer(peer);
         };
+    }
+
+    /** Returns whether a member has told this process that {@code recover --lost-nodes} has named its node. */
+    public boolean isLost() {
+        return isLost;
+    }
+
+    /** Also tells a lost {@code peer} so. It may still be verified, and form a quorum with other lost nodes. */
+    private boolean isFromLostNode(int peer, Envelope message) {
+        if (!lostNoticeTimesMs.containsKey(peer)) {
+            return lostNoticeTimesMs.containsKey(message.getRelay().getSource())
+                    || lostNoticeTimesMs.containsKey(message.getDetourSource());
+        }
+        long nowMs = env.scheduler().getNowMs();
+        if (nowMs >= lostNoticeTimesMs.get(peer)) {
+            lostNoticeTimesMs.put(peer, nowMs + REQUEST_INTERVAL_MS);
+            env.network()
+                    .send(
+                            peer,
+                            Lane.CONTROL,
+                            Envelope.newBuilder()
+                                    .setVerificationReply(
+                                            VerificationReply.newBuilder().setIsLost(true))
+                                    .build());
+        }
+        return true;
     }
 
     /** Takes the calls of {@code Endpoint.onHistoryStatus}. */
@@ -154,6 +196,15 @@ public final class Verification {
     }
 
     private void onReply(int peer, VerificationReply reply) {
+        if (reply.getIsLost() && peer > 0) {
+            LOG.error(
+                    "node {} serves nothing, because `recover --lost-nodes` has named it, as node {} reports. Stop it. To use its"
+                            + " machine again, run `node replace`, and start the new node on an empty data directory",
+                    env.nodeId(),
+                    peer);
+            isLost = true;
+            history.setVerified(false);
+        }
         if (reply.getRequestId() != requestId || !needsVerification()) {
             return;
         }
@@ -175,7 +226,7 @@ public final class Verification {
     }
 
     private boolean needsVerification() {
-        return started && !isSuperseded && history.getId() != 0 && !history.isVerified();
+        return started && !isLost && !isSuperseded && history.getId() != 0 && !history.isVerified();
     }
 
     private void onHistoryChange() {

@@ -26,6 +26,7 @@ import io.shardfence.protocol.wire.HistoryReply;
 import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.JobQuery;
 import io.shardfence.protocol.wire.JobsReply;
+import io.shardfence.protocol.wire.LostNodesReply;
 import io.shardfence.protocol.wire.MapQuery;
 import io.shardfence.protocol.wire.MapReply;
 import io.shardfence.protocol.wire.MovesQuery;
@@ -414,6 +415,28 @@ public final class AdminClient implements AutoCloseable {
         return (NodeReply) runExchange(
                 new NodeRotation(List.of(node)),
                 new MessageExchange("GET", HttpApi.NODE_PATH, Map.of(), NodeReply.getDefaultInstance()));
+    }
+
+    /**
+     * Has {@code node} run {@code recover --lost-nodes} for {@code lostNames}. Unless {@code isDryRun}, this can lose acknowledged
+     * writes, and must be repeated until the reply is finished.
+     */
+    public LostNodesReply recoverLostNodes(NodeEntry node, List<String> lostNames, boolean isDryRun) {
+        return (LostNodesReply) runExchange(
+                new NodeRotation(List.of(node)),
+                new MessageExchange(
+                        "POST",
+                        HttpApi.LOST_NODES_PATH,
+                        Map.of(
+                                "nodes",
+                                lostNames,
+                                isDryRun ? "dry_run" : "accept_data_loss",
+                                true,
+                                "caller",
+                                getUserName(),
+                                "timeout_ms",
+                                0),
+                        LostNodesReply.getDefaultInstance()));
     }
 
     /** Lets the waiting replicas on {@code node} go on without their peers. If its disk is old, this loses data. */

@@ -42,6 +42,7 @@ public record ServerStates(
 
     private static boolean isRepairDeferred(LeaderContext context, NodeInfo node) {
         return !node.getLeaving()
+                && !context.state().getTopology().getLostNodesList().contains(node.getId())
                 && context.liveness()
                         .getMassOutages()
                         .isDeferred(node.getId(), context.state().getSettings().getRepairTimeoutMs())
@@ -55,7 +56,8 @@ public record ServerStates(
     }
 
     private static boolean isLost(LeaderContext context, NodeInfo server) {
-        if (context.liveness().getRecentHeartbeat(server.getId()).getStoreDamaged()) {
+        if (context.liveness().getRecentHeartbeat(server.getId()).getStoreDamaged()
+                || context.state().getTopology().getLostNodesList().contains(server.getId())) {
             return true;
         }
         long silentMs = context.liveness().getSilentMs(server.getId());

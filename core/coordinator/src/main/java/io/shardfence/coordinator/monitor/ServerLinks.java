@@ -43,6 +43,7 @@ public final class ServerLinks implements Network {
     private final Int2LongLinkedOpenHashMap relayTimesMs = new Int2LongLinkedOpenHashMap();
     private final Int2LongLinkedOpenHashMap directLinkTimesMs = new Int2LongLinkedOpenHashMap();
     private final Int2LongLinkedOpenHashMap unlistedHeartbeatTimesMs = new Int2LongLinkedOpenHashMap();
+    private long topologyVersion;
     private List<Integer> coordinators = List.of();
 
     public ServerLinks(Environment env, BooleanSupplier isLeader, NodeHistory history) {
@@ -55,6 +56,7 @@ public final class ServerLinks implements Network {
 
     public void setTopology(Topology topology) {
         discoveries.setTopology(topology);
+        topologyVersion = topology.getVersion();
         coordinators = Topologies.listCoordinators(topology);
         servers.clear();
         topology.getNodesList().stream()
@@ -214,6 +216,9 @@ public final class ServerLinks implements Network {
         CoordinatorHeartbeat.Builder reply = ServerSettings.createHeartbeat(settings)
                 .setAcknowledgement(true)
                 .setFromLeader(isLeader.getAsBoolean());
+        if (reply.getFromLeader()) {
+            reply.setTopologyVersion(topologyVersion);
+        }
         return Envelope.newBuilder().setCoordinatorHeartbeat(reply).build();
     }
 }

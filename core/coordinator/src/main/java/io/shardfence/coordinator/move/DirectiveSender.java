@@ -123,6 +123,14 @@ public final class DirectiveSender {
         int shard = report.getShard();
         Channel channel = getChannel(shard);
         abortConfirmations.onReport(report);
+        if (report.getOwnershipDoubtId() != 0
+                && report.getOwnershipDoubtId()
+                        != channel.message
+                                .getDirective()
+                                .getOwnershipCorrection()
+                                .getDoubtId()) {
+            markChanged(shard);
+        }
         // A shard that keeps a receipt has applied only a part of its list.
         if (report.getTerm() == context.term()
                 && report.getSequence() > channel.acknowledgedSequence

@@ -1,12 +1,14 @@
 package io.shardfence.coordinator.move;
 
 import io.shardfence.coordinator.context.LeaderContext;
+import io.shardfence.coordinator.state.ChunkMap;
 import io.shardfence.coordinator.state.Copy;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.wire.CopyDirective;
 import io.shardfence.protocol.wire.Directive;
 import io.shardfence.protocol.wire.MovePhase;
+import io.shardfence.protocol.wire.OwnershipCorrection;
 import io.shardfence.protocol.wire.RestoreRecord;
 import io.shardfence.protocol.wire.Topology;
 import java.util.Collection;
@@ -53,11 +55,31 @@ final class Directives {
             directive.getRestoreBuilder().setVersion(restore.getVersion()).setState(restore.getState());
         }
         context.state().loads.findDirective().ifPresent(directive::setLoad);
-        copies.forEach(tracked -> directive.addCopies(createCopyDirective(tracked, shard)));
+        long doubtId = context.reports().getReport(shard).getOwnershipDoubtId();
+        // A receipt that the shard may have lost must first end in an abort or a commit.
+        if (doubtId != 0 && copies.stream().noneMatch(tracked -> tracked.hasUndecidedReceipt(shard))) {
+            directive.setOwnershipCorrection(createCorrection(context.state().map, shard, doubtId));
+        }
+        copies.forEach(tracked -> directive.addCopies(createCopyDirective(tracked, shard, doubtId != 0)));
         return directive.build();
     }
 
-    private static CopyDirective createCopyDirective(TrackedCopy tracked, int shard) {
+    private static OwnershipCorrection createCorrection(ChunkMap map, int shard, long doubtId) {
+        OwnershipCorrection.Builder correction =
+                OwnershipCorrection.newBuilder().setDoubtId(doubtId).setMapVersion(map.getVersion());
+        int start = map.findNextChunk(shard, 0);
+        while (start >= 0) {
+            int end = start + 1;
+            while (end < map.getSpace().chunkCount() && map.getOwner(end) == shard) {
+                end++;
+            }
+            correction.addOwnedChunks(ChunkSpace.createRange(start, end));
+            start = map.findNextChunk(shard, end);
+        }
+        return correction.build();
+    }
+
+    private static CopyDirective createCopyDirective(TrackedCopy tracked, int shard, boolean needsRanges) {
         Copy copy = tracked.copy;
         CopyDirective.Builder directive = CopyDirective.newBuilder()
                 .setCopyId(copy.getId())
@@ -71,7 +93,7 @@ final class Directives {
             directive.setBytesPerSecond(tracked.job.throttle.getCopyBytesPerSecond());
             tracked.job.latencyBudgetUs.ifPresent(directive::setLatencyBudgetUs);
         }
-        if (!tracked.getSide(shard).knowsRanges) {
+        if (needsRanges || !tracked.getSide(shard).knowsRanges) {
             for (int index = 0; index < copy.getRangeCount(); index++) {
                 directive.addRanges(ChunkSpace.createRange(copy.getRangeStart(index), copy.getRangeEnd(index)));
             }

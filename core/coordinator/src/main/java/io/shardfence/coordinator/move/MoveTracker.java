@@ -7,6 +7,7 @@ import io.shardfence.protocol.wire.CopyWaitReason;
 import io.shardfence.protocol.wire.ShardReport;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.Collection;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.BiFunction;
 
@@ -103,6 +104,11 @@ public final class MoveTracker {
     }
 
     public void onReport(ShardReport report) {
+        if (report.getOwnershipDoubtId() != 0) {
+            List.copyOf(directives.getCopies(report.getShard())).stream()
+                    .filter(tracked -> tracked.hasUndecidedReceipt(report.getShard()))
+                    .forEach(tracked -> cutover.abortMove(tracked, true));
+        }
         for (CopyReport line : report.getCopiesList()) {
             TrackedCopy tracked = copies.get(line.getCopyId());
             if (tracked != null) {

@@ -86,6 +86,10 @@ public final class TrackedCopy {
         return shard == copy.getDonor() ? donor : recipient;
     }
 
+    boolean hasUndecidedReceipt(int shard) {
+        return getSide(shard).receipt != null && !copy.isCommitted();
+    }
+
     public void setStage(MoveStage next) {
         MoveStage previous = stage;
         stage = next;

@@ -79,11 +79,18 @@ public final class NodePlanTask implements QueryTask {
         long[] rowBytesByShard = IntStream.range(0, after.getShardsCount())
                 .mapToLong(shard -> context.reports().getReport(shard).getByteCount())
                 .toArray();
+        List<String> leaderlessBlockers = after.getShardsList().stream()
+                .filter(shard -> context.reports().getLeaderNode(shard.getId()) == 0
+                        && shard.getReplicasList().stream().anyMatch(states.leaving()::contains))
+                .limit(MAX_BLOCKER_COUNT)
+                .map(shard -> "shard " + shard.getId()
+                        + " has no leader, and cannot move a replica until it has; `status` names the remedy")
+                .toList();
         context.env()
                 .scheduler()
                 .computeInBackground(
                         () -> computePlan(snapshot, rowBytesByShard),
-                        plan -> result = AdminReply.newBuilder().setNodePlan(plan));
+                        plan -> result = AdminReply.newBuilder().setNodePlan(plan.addAllBlockers(leaderlessBlockers)));
     }
 
     private static NodePlanReply.Builder computePlan(PlacementSnapshot snapshot, long[] rowBytesByShard) {

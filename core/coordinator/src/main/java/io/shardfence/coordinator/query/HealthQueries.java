@@ -267,6 +267,9 @@ public record HealthQueries(LeaderContext context, HealthProber prober) {
         } else if (group != Groups.COORDINATOR && isForming(group)) {
             outage = "it is forming";
         } else if (group != Groups.COORDINATOR
+                && context.reports().getReport(group).getOwnershipDoubtId() != 0) {
+            outage = "after `recover --lost-nodes` it waits for the coordinators to confirm its chunks";
+        } else if (group != Groups.COORDINATOR
                 && context.liveness()
                         .getRecentHeartbeat(context.reports().getLeaderNode(group))
                         .getUnverified()) {

@@ -5,11 +5,13 @@ import io.shardfence.coordinator.context.ServerStates;
 import io.shardfence.coordinator.state.Membership;
 import io.shardfence.protocol.Defaults;
 import io.shardfence.protocol.Groups;
+import io.shardfence.protocol.RecoveryAdvice;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -23,6 +25,16 @@ record HealthWarnings(LeaderContext context, List<GroupCondition> groups) {
 
     List<String> describeWarnings() {
         List<String> warnings = new ArrayList<>();
+        describeLostQuorums().ifPresent(warnings::add);
+        List<String> lostNames = context.state().getTopology().getNodesList().stream()
+                .filter(node -> !node.getLeaving()
+                        && context.state().getTopology().getLostNodesList().contains(node.getId()))
+                .map(NodeInfo::getName)
+                .toList();
+        if (!lostNames.isEmpty()) {
+            warnings.add(joinNames(lostNames)
+                    + " can never return; run `shardfence node replace` or `node remove` for each");
+        }
         List<NodeInfo> deferredServers = ServerStates.listDeferredServers(context);
         if (!deferredServers.isEmpty()) {
             long silentMs = deferredServers.stream()
@@ -43,6 +55,29 @@ record HealthWarnings(LeaderContext context, List<GroupCondition> groups) {
                     + " besides those of its replicas, which share no zone or host with each other and a replica");
         }
         return warnings;
+    }
+
+    /** The command names every silent server of these shards, however many, so that it can be copied. */
+    private Optional<String> describeLostQuorums() {
+        List<String> shards = new ArrayList<>();
+        Set<Integer> silentServers = new TreeSet<>();
+        for (GroupCondition group : groups) {
+            List<Integer> voters = group.listVoters();
+            List<Integer> silentVoters = voters.stream()
+                    .filter(node -> !context.liveness().isReachable(node))
+                    .toList();
+            if (!group.isAvailable() && voters.size() - silentVoters.size() < Groups.getQuorumSize(voters.size())) {
+                shards.add(Groups.formatName(group.group()));
+                silentServers.addAll(silentVoters);
+            }
+        }
+        List<String> names =
+                silentServers.stream().map(context.liveness()::getNodeName).toList();
+        return shards.isEmpty()
+                ? Optional.empty()
+                : Optional.of("no quorum in " + joinNames(shards) + ": start " + joinNames(names)
+                        + ". If their disks are lost for good, " + RecoveryAdvice.formatLostNodesCommand(names)
+                        + " shows how the survivors would go on");
     }
 
     /** Returns the reasons for which only a strict check fails. */

@@ -175,6 +175,9 @@ public record StatusQueries(
                     .setReplicaCount(replicaCounts.get(node.getId())));
             NodeSummary.Builder summary = reply.getNodesBuilder(reply.getNodesCount() - 1);
             describeDisk(summary, node.getId());
+            if (topology.getLostNodesList().contains(node.getId())) {
+                summary.setLost(true);
+            }
             if (!node.getZone().isEmpty()) {
                 summary.setZone(node.getZone());
             }

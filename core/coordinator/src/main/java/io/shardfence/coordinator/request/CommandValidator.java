@@ -105,6 +105,7 @@ final class CommandValidator {
                 problems.checkRange(
                         "duration_ms", command.getDomainMaintenance().getDurationMs(), 0, MAX_MAINTENANCE_MS);
             }
+            case LOST_NODES -> command.getLostNodes().getNodesList().forEach(name -> checkName("nodes", name));
             case RESTORE_VOLUMES ->
                 problems.checkCondition(
                         command.getRestoreVolumes().getUnmarked()

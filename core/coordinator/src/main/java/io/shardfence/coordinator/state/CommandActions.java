@@ -223,6 +223,7 @@ public final class CommandActions {
             case CHANGE_NODE -> state.nodes.changeNode(command, action);
             case MAINTENANCE -> state.nodes.setMaintenance(command.getMaintenance());
             case DOMAIN_MAINTENANCE -> state.nodes.setMaintenance(command.getDomainMaintenance());
+            case LOST_NODES -> state.nodes.markLost(command.getLostNodes().getNodesList());
             case APPROVE_REPAIR -> state.repairApprovals.approveRepair(action.getSilentServersList());
             case ADD_SHARDS ->
                 state.membership.addShards(

@@ -140,6 +140,23 @@ public final class NodeActions {
         }
     }
 
+    /** The nodes stay in the topology until they are removed or replaced. */
+    Outcome markLost(List<String> names) {
+        Set<Integer> ids = new TreeSet<>(state.getTopology().getLostNodesList());
+        for (String name : names) {
+            NodeInfo node = state.membership.findNode(name);
+            if (node == null) {
+                return Outcomes.createNotFound("node " + name + " does not exist");
+            }
+            ids.add(node.getId());
+        }
+        if (ids.size() > state.getTopology().getLostNodesCount()) {
+            state.membership.publishTopology(
+                    state.getTopology().toBuilder().clearLostNodes().addAllLostNodes(ids));
+        }
+        return Outcomes.createOk().build();
+    }
+
     Outcome setMaintenance(MaintenanceCommand maintenance) {
         NodeInfo node = state.membership.findNode(maintenance.getNode());
         if (node == null) {

@@ -54,6 +54,7 @@ public final class HostContext implements LogHost {
     public final StateFlusher flusher;
     public final SoleVoterCheck soleVoter = new SoleVoterCheck(this);
     public final ShutdownTokens tokens;
+    public final LostNodes lostNodes;
     public final WitnessStore witnessStore = new WitnessStore(this);
 
     /** The start id in the last reply of each commit witness. */
@@ -91,6 +92,7 @@ public final class HostContext implements LogHost {
         this.machineFactory = machineFactory;
         this.options = options;
         nodeId = environment.nodeId();
+        lostNodes = new LostNodes(nodeId);
         scheduler = environment.scheduler();
         cacheBudget = new EntryCache.Budget(options.limits().cacheBytes());
         clock = new RunningClock(scheduler);

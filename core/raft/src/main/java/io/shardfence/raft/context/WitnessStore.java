@@ -6,6 +6,7 @@ import io.shardfence.protocol.wire.RaftHardState;
 import io.shardfence.protocol.wire.RaftMessage;
 import io.shardfence.protocol.wire.RaftWitnessReply;
 import io.shardfence.protocol.wire.RaftWitnessRequest;
+import io.shardfence.protocol.wire.SurvivingWitness;
 import io.shardfence.raft.log.HardState;
 import io.shardfence.raft.log.Incarnations;
 import io.shardfence.raft.log.LogPosition;
@@ -75,7 +76,19 @@ public final class WitnessStore {
         }
     }
 
-    public boolean needsSync() {
+    public List<SurvivingWitness> describeRecords() {
+        List<SurvivingWitness> witnesses = new ArrayList<>();
+        records.forEach((group, record) -> witnesses.add(SurvivingWitness.newBuilder()
+                .setGroup(group)
+                .setTerm(record.term)
+                .setEntryIndex(record.position.index())
+                .setEntryTerm(record.position.term())
+                .setIsCurrent(record.isCurrent)
+                .build()));
+        return witnesses;
+    }
+
+    boolean needsSync() {
         return !unsyncedRequests.isEmpty();
     }
 
@@ -125,6 +138,7 @@ public final class WitnessStore {
         long term;
         LogPosition position;
         boolean isChanged;
+        boolean isCurrent;
         int pendingSyncCount;
 
         WitnessRecord(RaftHardState stored) {
@@ -146,6 +160,7 @@ public final class WitnessStore {
             isChanged |= message.getTerm() > term;
             term = message.getTerm();
             LogPosition requested = new LogPosition(request.getEntryTerm(), request.getEntryIndex());
+            isCurrent |= requested.index() > 0;
             if (!position.isAtLeast(requested)) {
                 position = requested;
                 isChanged = true;

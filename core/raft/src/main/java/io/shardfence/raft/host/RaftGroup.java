@@ -268,7 +268,7 @@ public final class RaftGroup implements SnapshotGroup, ElectionGroup {
 
     @Override
     public boolean hasTargetMembers() {
-        return isMembershipCommitted() && target.isConfirmedBy(log.memberships.getLatest());
+        return isMembershipCommitted() && getTarget().isConfirmedBy(log.memberships.getLatest());
     }
 
     @Override
@@ -282,7 +282,7 @@ public final class RaftGroup implements SnapshotGroup, ElectionGroup {
 
     @Override
     public MembershipTarget getTarget() {
-        return target;
+        return host.lostNodes.isEmpty() ? target : target.omitLostNodes(host.lostNodes::contains, getVoters());
     }
 
     @Override

@@ -10,6 +10,7 @@ import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.LogStore;
 import io.shardfence.protocol.env.OutdatedStateException;
 import io.shardfence.protocol.env.StateStore;
+import io.shardfence.protocol.wire.ContinuationOrder;
 import io.shardfence.protocol.wire.FormationPermit;
 import io.shardfence.protocol.wire.GroupHealth;
 import io.shardfence.protocol.wire.RaftBatch;
@@ -18,6 +19,7 @@ import io.shardfence.protocol.wire.RaftHardState;
 import io.shardfence.protocol.wire.RaftMessage;
 import io.shardfence.protocol.wire.RebuildStatus;
 import io.shardfence.protocol.wire.SlowResource;
+import io.shardfence.protocol.wire.SurvivorReport;
 import io.shardfence.protocol.wire.WaitingReplica;
 import io.shardfence.raft.DiskTrust;
 import io.shardfence.raft.GrowthEvidence;
@@ -412,6 +414,39 @@ public final class RaftHost {
         }
         groups.forEach(group -> group.recovery.trustDisk());
         replicas.values().forEach(group -> group.election.waiveMissingWitnesses());
+    }
+
+    /** No group makes one of {@code nodes} a member again. */
+    public void setLostNodes(List<Integer> nodes) {
+        if (!nodes.stream().allMatch(host.lostNodes::contains)) {
+            replicas.values().forEach(RaftGroup::requestFlush);
+        }
+        host.lostNodes.setNodes(nodes);
+    }
+
+    /** Reports that every {@link #joinGroup} call so far reflects a topology that was the newest after this process had started. */
+    public void markTopologyCurrent() {
+        host.lostNodes.markTopologyCurrent();
+    }
+
+    public SurvivorReport.Builder describeSurvivors(List<Integer> lostNodes) {
+        SurvivorReport.Builder report = SurvivorReport.newBuilder()
+                .addAllWitnesses(host.witnessStore.describeRecords())
+                .setIsFencing(lostNodes.stream().allMatch(host.lostNodes::contains));
+        lostNodes.stream().filter(host.peers::isLinked).forEach(report::addHeardNodes);
+        replicas.values().forEach(group -> report.addReplicas(new ForcedContinuation(group, host).describeReplica()));
+        return report;
+    }
+
+    /** This can lose committed entries. */
+    public void continueGroup(ContinuationOrder order) {
+        RaftGroup group = replicas.get(order.getReplica().getGroup());
+        if (group != null
+                && !host.sealed
+                && new ForcedContinuation(group, host).executeOrder(order)
+                && replacement != null) {
+            replacement.preventDeletion();
+        }
     }
 
     /** Lets the replica go on without its missing peers, unless it has begun another recovery since it was permitted to. */

@@ -65,6 +65,8 @@ final class FloorSelector {
                     && (recovery.getDiskTrust() == DiskTrust.RESTORED
                             || host.soleVoter.allowsRecovery(
                                     getLatestMembership(best), best.getLastIndex() <= 1, subset.keySet()))
+                    && host.lostNodes.allowsRecovery(
+                            getLatestMembership(best), group.getHardState().contacts, subset.keySet())
                     && areSufficient(subset, best)
                     && isAllowedByWitnesses(subset, best)) {
                 isBlockedByKeptLog = !coversKeptLog(subset, best);

@@ -225,6 +225,18 @@ public final class Recovery implements RecoveryProgress {
         acceptFloor(best);
     }
 
+    /** Ends the recovery without any answer, because an operator has made this log the group's. */
+    public void acceptOwnLog() {
+        if (isComplete()) {
+            return;
+        }
+        answers.clearReportedCommit();
+        if (isResuming()) {
+            createIncarnation();
+        }
+        acceptFloor(answers.describeOwnLog());
+    }
+
     /**
      * Returns whether this log cannot serve. The replica then goes on waiting, so that {@code status} names it and an
      * operator can trust it.

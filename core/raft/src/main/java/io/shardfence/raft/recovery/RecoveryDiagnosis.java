@@ -106,6 +106,8 @@ final class RecoveryDiagnosis {
                     .toList();
         }
         Set<Integer> nodes = answers.getPresumedVoters();
+        nodes.addAll(host.lostNodes.listRequiredPeers(
+                getLatestMembership(answers.findBest()), group.getHardState().contacts));
         nodes.remove(host.nodeId);
         nodes.removeAll(answers.replies.keySet());
         nodes.addAll(listMissingWitnesses());

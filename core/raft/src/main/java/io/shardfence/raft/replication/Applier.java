@@ -83,7 +83,7 @@ public final class Applier {
         return machine == null ? 0 : machine.getCopiedFromNode();
     }
 
-    long getCompleteIndex() {
+    public long getCompleteIndex() {
         return machine == null ? Long.MAX_VALUE : machine.getCompleteIndex();
     }
 

@@ -12,6 +12,7 @@ import io.shardfence.protocol.wire.RebuildStatus;
 import io.shardfence.raft.Quorums;
 import io.shardfence.raft.RaftProbe;
 import io.shardfence.raft.context.HostContext;
+import io.shardfence.raft.context.LostNodes;
 import io.shardfence.raft.context.Stopwatch;
 import io.shardfence.raft.log.MembershipHistory;
 import io.shardfence.raft.log.Payloads;
@@ -110,6 +111,7 @@ public final class Leader {
                 && membership.getVotersList().containsAll(previous.getVotersList())) {
             membership.setOriginIndex(MembershipHistory.getOriginIndex(previous));
         }
+        membership.setReduced(LostNodes.staysReduced(previous, membership.getVotersCount()));
         append(
                 Payloads.encodeMembership(
                         membership.setIndex(group.getLog().getLastIndex() + 1).build()),

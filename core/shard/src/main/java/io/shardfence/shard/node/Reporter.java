@@ -145,6 +145,9 @@ final class Reporter {
                 .setReportNumber(++reportNumber)
                 .setScrub(state.getScrub())
                 .setByteCount(state.getByteCount());
+        if (state.doubtsOwnership()) {
+            return builder.setOwnershipDoubtId(state.getFence().getOwnershipDoubtId());
+        }
         for (Copy copy : state.getCopies().getAll()) {
             CopyReport.Builder line = state.createCopyReport(copy);
             CopySender sender = senders.apply(copy.getId());

@@ -35,7 +35,7 @@ final class ServerHeartbeats {
     private final TransferControl transferControl;
     private final Supplier<List<ShardView>> shardViews;
     private final ReplicaSizes replicaSizes;
-    private final LatencyRecorder routerLatencies = new LatencyRecorder(LatencySource.LATENCY_SOURCE_ROUTER);
+    private LatencyRecorder routerLatencies = new LatencyRecorder(LatencySource.LATENCY_SOURCE_ROUTER);
     private List<Integer> savedCoordinators = List.of();
     private long coordinatorHeartbeatTimeMs;
     private long leaderHeartbeatExpiryMs = Long.MIN_VALUE;
@@ -76,6 +76,10 @@ final class ServerHeartbeats {
 
     boolean hearsLeader() {
         return server.getNowMs() < leaderHeartbeatExpiryMs;
+    }
+
+    void setRouterLatencies(LatencyRecorder recorder) {
+        routerLatencies = recorder;
     }
 
     LatencyRecorder getRouterLatencies() {

@@ -35,6 +35,7 @@ import io.shardfence.raft.Replica;
 import io.shardfence.raft.StateMachine;
 import io.shardfence.raft.context.ShutdownTokens;
 import io.shardfence.raft.host.RaftHost;
+import io.shardfence.raft.lost.LostNodeRecovery;
 import io.shardfence.raft.volume.MarkerKeeper;
 import io.shardfence.shard.backup.BackupWork;
 import io.shardfence.shard.context.ReportBatcher;
@@ -64,6 +65,7 @@ public final class ServerNode implements Endpoint {
     private final ServerHeartbeats heartbeats;
     private final RaftHost raftHost;
     private final MarkerKeeper markerKeeper;
+    private final LostNodeRecovery lostNodeRecovery;
     private final RelayedClients relayedClients;
     private final CoordinatorLinks coordinatorLinks;
     private Consumer<Topology> topologyListener = topology -> {};
@@ -113,6 +115,7 @@ public final class ServerNode implements Endpoint {
         stateStore.setCorruptionListener(range -> shards.onCorruption(range, raftHost));
         heartbeats =
                 new ServerHeartbeats(server, raftHost, history, coordinatorLinks, transferControl, this::getShardViews);
+        lostNodeRecovery = new LostNodeRecovery(env, raftHost, this::getTopology, shardMessages::describeShardState);
         markerKeeper = new MarkerKeeper(
                 server.env(),
                 markerStore,
@@ -171,6 +174,10 @@ public final class ServerNode implements Endpoint {
         return markerKeeper;
     }
 
+    public LostNodeRecovery getLostNodeRecovery() {
+        return lostNodeRecovery;
+    }
+
     public RaftHost getRaftHost() {
         return raftHost;
     }
@@ -208,7 +215,11 @@ public final class ServerNode implements Endpoint {
         return server.replies().getResultCount(code);
     }
 
-    /** The routers of this process record their operations here, from any thread. */
+    /** The heartbeats then carry the operations that the routers of this process record in {@code recorder}. */
+    public void setRouterLatencies(LatencyRecorder recorder) {
+        heartbeats.setRouterLatencies(recorder);
+    }
+
     public LatencyRecorder getRouterLatencies() {
         return heartbeats.getRouterLatencies();
     }
@@ -219,7 +230,9 @@ public final class ServerNode implements Endpoint {
 
     /** Returns why a load balancer should send no client to the router of this server. A loss of the coordinators alone is no reason. */
     public Optional<String> explainUnreadiness() {
-        if (markerKeeper.isParked() || !history.isVerified()) {
+        if (verification.isLost()) {
+            return Optional.of("`recover --lost-nodes` has named it");
+        } else if (markerKeeper.isParked() || !history.isVerified()) {
             return Optional.of("it is not verified");
         } else if (!raftHost.checkIsolation().isEmpty()) {
             return Optional.of("it reaches none of the servers that share its shards");
@@ -277,6 +290,7 @@ public final class ServerNode implements Endpoint {
                 coordinatorLinks.onDirectHeartbeat(peer, message.getCoordinatorHeartbeat());
                 onCoordinatorHeartbeat(peer, message.getCoordinatorHeartbeat());
             }
+            case LOST_NODES -> lostNodeRecovery.onMessage(peer, message.getLostNodes());
             case RECOVERY -> recoveryResponder.onMessage(peer, message.getRecovery());
             case JOB -> jobWorker.onMessage(peer, message.getJob());
             case HEALTH_PROBE -> HealthResponder.answerProbe(server, raftHost, peer, message.getHealthProbe());
@@ -337,6 +351,11 @@ public final class ServerNode implements Endpoint {
         heartbeats.recordCoordinatorHeartbeat(heartbeat.getFromLeader());
         if (heartbeat.getFromLeader()) {
             recoveryResponder.onLeaderHeartbeat(coordinator);
+            if (heartbeat.getAcknowledgement()
+                    && unsavedTopologyCount == 0
+                    && heartbeat.getTopologyVersion() <= getTopology().getVersion()) {
+                raftHost.markTopologyCurrent();
+            }
             server.copyScheduler().onCoordinatorContact();
         }
         if (heartbeat.hasServerBytesPerSecond()) {
@@ -381,6 +400,7 @@ public final class ServerNode implements Endpoint {
                 .map(ShardInfo::getId)
                 .toList();
         verification.setTopology(getTopology());
+        raftHost.setLostNodes(getTopology().getLostNodesList());
         server.env().network().setNodes(getTopology().getNodesList());
         topologyListener.accept(getTopology());
         raftHost.setPausedRebuilds(

@@ -13,6 +13,7 @@ import io.shardfence.protocol.wire.Result;
 import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.ScrubMessage;
 import io.shardfence.protocol.wire.ShardQuery;
+import io.shardfence.protocol.wire.SurvivingReplica;
 import io.shardfence.protocol.wire.TokenRedemption;
 import io.shardfence.raft.host.RaftHost;
 import io.shardfence.shard.copy.CopyReceiver;
@@ -187,7 +188,16 @@ final class ShardMessages {
     /** An unverified server refuses as one without a replica does, so that the client tries the others. */
     @Nullable
     ShardReplica findServingShard(int shardId) {
-        return history.isVerified() ? shards.find(shardId) : null;
+        ShardReplica shard = history.isVerified() ? shards.find(shardId) : null;
+        return shard == null || shard.getState().doubtsOwnership() ? null : shard;
+    }
+
+    void describeShardState(SurvivingReplica.Builder replica) {
+        ShardReplica shard = shards.find(replica.getGroup());
+        if (shard != null) {
+            replica.setDoubtsOwnership(shard.getState().doubtsOwnership())
+                    .addAllIncompletePositions(shard.getState().getIncompletePositions());
+        }
     }
 
     /** See {@link ReadPermit.Source#requestPermit}. */

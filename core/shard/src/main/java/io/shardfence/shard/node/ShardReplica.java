@@ -51,6 +51,7 @@ import io.shardfence.shard.state.ChunkMeasurement;
 import io.shardfence.shard.state.DirectiveActions;
 import io.shardfence.shard.state.HistoryFencing;
 import io.shardfence.shard.state.LoadActions;
+import io.shardfence.shard.state.OwnershipRepair;
 import io.shardfence.shard.state.RangeScan;
 import io.shardfence.shard.state.ShardProbe;
 import io.shardfence.shard.state.ShardState;
@@ -185,6 +186,7 @@ final class ShardReplica implements StateMachine {
             case LOAD_STEP -> loadActions.applyStep(index, entry.getLoadStep());
             case MEASURED_CHUNKS -> ChunkMeasurement.applyResults(state, entry.getMeasuredChunks());
             case FENCE_HISTORY -> HistoryFencing.applyFence(state, entry.getFenceHistory());
+            case DOUBT_OWNERSHIP -> OwnershipRepair.doubtOwnership(state, entry.getDoubtOwnership());
             case REDEEM_TOKEN -> state.redeemToken(entry.getRedeemToken());
             case SCRUB_STEP, SCRUB_RESULT, EXPORT_STEP -> true;
             case ACTION_NOT_SET ->
@@ -475,6 +477,10 @@ final class ShardReplica implements StateMachine {
                 isChanging ? topologyVersion : 0,
                 info.getChangePaused());
         reporter.setTarget(topologyVersion);
+    }
+
+    ShardState getState() {
+        return state;
     }
 
     ShardView getView() {

@@ -28,13 +28,20 @@ public final class DirectiveActions {
     public boolean applyDirective(Directive directive) {
         // Only a coordinator that has lost a split lists fewer chunks.
         if (!state.rules.isAboveFence(directive, state.getFence())
-                || directive.getChunkCount() < state.getFence().getChunkCount()) {
+                || directive.getChunkCount() < state.getFence().getChunkCount()
+                || (state.doubtsOwnership()
+                        && directive.getOwnershipCorrection().getDoubtId()
+                                != state.getFence().getOwnershipDoubtId())) {
             return false;
         }
         ChunkRange initial = directive.getInitialChunks();
         if (!state.isInitialized() && initial.getStart() < initial.getEnd()) {
             state.ownership.assign(
                     new Extent(initial.getStart(), initial.getEnd(), state.shard, state.rules.getStorageId(0), 0));
+        }
+        if (state.doubtsOwnership()) {
+            applyCorrection(directive);
+            return true;
         }
         // A kept receipt holds its chunks under their present indexes, so new copies and a split wait for a later list.
         boolean keepsReceipts = InheritedReceipts.markKeptReceipts(state, directive);
@@ -59,6 +66,46 @@ public final class DirectiveActions {
         return true;
     }
 
+    /** As any directive, but the map decides where the receipts contradict it, or are missing. */
+    private void applyCorrection(Directive directive) {
+        state.raiseFence(directive, directive.getChunkCount());
+        OwnershipRepair repair = new OwnershipRepair(state, directive);
+        for (Copy copy : new ArrayList<>(state.copies.getAll())) {
+            if (repair.shouldCommit(copy)) {
+                repair.recordCommit(copy);
+                commitCopy(
+                        copy,
+                        copy.directive.toBuilder()
+                                .setMapVersion(
+                                        directive.getOwnershipCorrection().getMapVersion())
+                                .build());
+            }
+            copy.awaitsAbortConfirmation = false;
+        }
+        for (CopyDirective listed : directive.getCopiesList()) {
+            Copy known = state.copies.findById(listed.getCopyId());
+            if (listed.getPhase() == MovePhase.MOVE_PHASE_COMMITTED) {
+                if (known != null) {
+                    dropCopy(known);
+                }
+                // Its report lets the coordinator close the move.
+                state.copies.add(new Copy(
+                        state.shard,
+                        StoredCopy.newBuilder()
+                                .setDirective(listed)
+                                .setState(CopyState.COPY_STATE_APPLIED)
+                                .build()));
+            }
+        }
+        dropAbsentCopies(directive);
+        state.splitChunks(directive.getChunkCount());
+        repair.alignOwnership(this::discardRows);
+        state.adoptChecksumMarker(directive);
+        directive.getCopiesList().stream()
+                .filter(listed -> listed.getPhase() != MovePhase.MOVE_PHASE_COMMITTED)
+                .forEach(this::updateCopy);
+    }
+
     private void applyCommit(CopyDirective listed) {
         Copy copy = state.copies.findById(listed.getCopyId());
         if (copy != null && copy.state == CopyState.COPY_STATE_APPLIED) {
@@ -74,6 +121,10 @@ public final class DirectiveActions {
                     listed.getMoveId());
             return;
         }
+        commitCopy(copy, listed);
+    }
+
+    private void commitCopy(Copy copy, CopyDirective listed) {
         long storageId = copy.outgoing ? 0 : state.getStorageId(copy, copy.cursor.getUsesTables());
         for (ChunkRange range : copy.ranges) {
             long byteCount = state.samples.sumBytes(range.getStart(), range.getEnd());

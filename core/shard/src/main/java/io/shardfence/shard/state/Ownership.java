@@ -120,6 +120,12 @@ public final class Ownership {
         putExtent(extent.withRange(start, end));
     }
 
+    /** The shard then knows no owner of the chunks from {@code start} to {@code end}. */
+    void forgetChunks(int start, int end) {
+        assign(new Extent(start, end, shard, 0, 0));
+        removeExtents(extents.subMap(start, end));
+    }
+
     void splitChunks(int factor) {
         List<Extent> parents = List.copyOf(extents.values());
         removeExtents(extents);

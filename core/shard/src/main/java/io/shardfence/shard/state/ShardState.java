@@ -53,6 +53,7 @@ public final class ShardState {
 
     long mapVersion;
     long commitCount;
+    List<Long> incompletePositions;
     private long byteCount;
     private Directive fence;
     private ChunkSpace space;
@@ -91,6 +92,7 @@ public final class ShardState {
                 checkpoint.getChecksumMarkers());
         unmarkVersionsAbove(rowFormat.getVersion());
         scrub = checkpoint.getScrub();
+        incompletePositions = checkpoint.getIncompletePositionsList();
         loads = new Loads(this, checkpoint.getLoad());
         space = new ChunkSpace(Math.max(1, fence.getChunkCount()));
         checkpoint.getGapsList().forEach(copies::recordGap);
@@ -123,6 +125,7 @@ public final class ShardState {
                     .setChecksumMarkers(rowFormat.getChecksumMarkers())
                     .setDeleteRecords(deleteRecords.toStored())
                     .setScrub(scrub)
+                    .addAllIncompletePositions(incompletePositions)
                     .setMapVersion(mapVersion)
                     .setEvictionBound(savedEvictionBound);
             copies.saveCheckpoint(checkpoint);
@@ -170,6 +173,16 @@ public final class ShardState {
     /** Returns the cluster version with which the next entry is applied. It is the same on every replica at one index. */
     public int getClusterVersion() {
         return VersionRange.decodeVersion(fence.getClusterVersion());
+    }
+
+    /** Returns whether the shard must serve nothing until its {@link OwnershipRepair}. */
+    public boolean doubtsOwnership() {
+        return fence.getOwnershipDoubtId() != 0;
+    }
+
+    /** See {@code ShardCheckpoint.incomplete_positions}. */
+    public List<Long> getIncompletePositions() {
+        return incompletePositions;
     }
 
     public ScrubProgress getScrub() {
@@ -413,6 +426,7 @@ public final class ShardState {
         fence = directive.toBuilder()
                 .clearCopies()
                 .clearConfirmedAborts()
+                .clearOwnershipCorrection()
                 .setChunkCount(chunkCount)
                 .setClusterVersion(clusterVersion)
                 .build();

@@ -68,6 +68,7 @@ public final class HttpServer implements Listener {
         routes.addAll(new AdminHandlers(context.client(), nodeHandlers::getWaitingGroups, gates).createRoutes());
         routes.add(new ShardChunksHandler(context.client(), gates.large()).createRoute());
         routes.addAll(nodeHandlers.createRoutes());
+        routes.add(new LostNodesHandler(context).createRoute());
         routes.addAll(
                 new BackupHandlers(context.clusterFile(), backupExecutor, commandRunner, backupLog).createRoutes());
         routes.addAll(new MetricsHandler(context, gates.small()).createRoutes());

@@ -116,7 +116,9 @@ public final class NodeMetrics {
                 "1 if GET /ready answers 200.",
                 server.explainUnreadiness().isEmpty() ? 1 : 0);
         Set<Integer> ledShards = server.getShardViews().stream()
-                .filter(view -> view.leader() && server.getHistory().isVerified())
+                .filter(view -> view.leader()
+                        && !view.state().doubtsOwnership()
+                        && server.getHistory().isVerified())
                 .map(ShardView::shard)
                 .collect(Collectors.toSet());
         for (int shard : server.getRaftHost().getGroups()) {

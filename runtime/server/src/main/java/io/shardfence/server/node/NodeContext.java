@@ -9,6 +9,7 @@ import io.shardfence.protocol.NodeHistory;
 import io.shardfence.protocol.env.NodeVersion;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.raft.host.RaftHost;
+import io.shardfence.raft.lost.LostNodeRecovery;
 import io.shardfence.raft.volume.MarkerKeeper;
 import io.shardfence.routing.ClusterClient;
 import io.shardfence.shard.node.ServerNode;
@@ -52,6 +53,13 @@ public record NodeContext(
         return serverNode != null
                 ? serverNode.getMarkerKeeper()
                 : Objects.requireNonNull(coordinatorNode).getMarkerKeeper();
+    }
+
+    /** It is confined to the event loop. */
+    public LostNodeRecovery getLostNodeRecovery() {
+        return serverNode != null
+                ? serverNode.getLostNodeRecovery()
+                : Objects.requireNonNull(coordinatorNode).getLostNodeRecovery();
     }
 
     /** Listens on {@code port} of the node's address, with TLS if the cluster has credentials. It blocks. */

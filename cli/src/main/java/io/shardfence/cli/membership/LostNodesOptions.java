@@ -1,0 +1,99 @@
+package io.shardfence.cli.membership;
+
+import io.shardfence.api.admin.AdminClient;
+import io.shardfence.api.admin.AdminException;
+import io.shardfence.config.ClusterFile;
+import io.shardfence.config.NodeEntry;
+import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.wire.LostGroup;
+import io.shardfence.protocol.wire.LostNodesReply;
+import io.shardfence.protocol.wire.OutcomeStatus;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of {@code recover --lost-nodes}, and its requests. */
+final class LostNodesOptions {
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+
+    /** A request needs time for its surveys, whatever is left of {@code --timeout}. */
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(20);
+
+    @Option(
+            names = "--lost-nodes",
+            paramLabel = "NAME",
+            split = ",",
+            description =
+                    "Instead, give these nodes up for good, and let the groups that need them go on from their survivors.")
+    private @Nullable List<String> names;
+
+    @Option(names = "--dry-run", description = "With --lost-nodes: only name each group, and what it may lose.")
+    private boolean isDryRun;
+
+    @Option(names = "--accept-data-loss", description = "With --lost-nodes: confirm the losses that the dry run names.")
+    private boolean acceptsDataLoss;
+
+    /** Returns whether the command is {@code recover --lost-nodes}. */
+    boolean checkSelection() {
+        if (names == null && (isDryRun || acceptsDataLoss)) {
+            throw new IllegalArgumentException("--dry-run and --accept-data-loss need --lost-nodes");
+        } else if (names != null && isDryRun == acceptsDataLoss) {
+            throw new IllegalArgumentException(
+                    "--lost-nodes needs exactly one of --dry-run and --accept-data-loss; begin with --dry-run");
+        }
+        return names != null;
+    }
+
+    boolean isDryRun() {
+        return isDryRun;
+    }
+
+    String joinNames() {
+        return String.join(",", Objects.requireNonNull(names));
+    }
+
+    /** {@code onPlan} gets the groups before anything changes, so that an interrupted command has shown what was lost. */
+    LostNodesReply runRecovery(
+            AdminClient admin, ClusterFile file, Duration timeout, Consumer<List<LostGroup>> onPlan) {
+        long deadlineNs = System.nanoTime() + timeout.toNanos();
+        List<String> lostNames =
+                Objects.requireNonNull(names).stream().distinct().toList();
+        NodeEntry node = findRunningNode(admin.withTimeout(PROBE_TIMEOUT), file, lostNames);
+        AdminClient client = admin.withTimeout(REQUEST_TIMEOUT);
+        LostNodesReply reply = client.recoverLostNodes(node, lostNames, true);
+        if (isDryRun) {
+            return reply;
+        }
+        onPlan.accept(reply.getGroupsList());
+        Map<String, LostGroup> groups = new LinkedHashMap<>();
+        reply.getGroupsList().forEach(group -> groups.put(group.getGroup(), group));
+        do {
+            reply = client.recoverLostNodes(node, lostNames, false);
+            reply.getGroupsList().forEach(group -> groups.putIfAbsent(group.getGroup(), group));
+        } while (!reply.getFinished() && System.nanoTime() - deadlineNs < 0);
+        return reply.toBuilder().clearGroups().addAllGroups(groups.values()).build();
+    }
+
+    /** A coordinator is preferred, because it has links to all nodes. An empty node has only the cluster file's topology. */
+    private static NodeEntry findRunningNode(AdminClient admin, ClusterFile file, List<String> lostNames) {
+        for (NodeEntry.Role role : List.of(NodeEntry.Role.COORDINATOR, NodeEntry.Role.SERVER)) {
+            for (NodeEntry node : file.getNodes(role)) {
+                try {
+                    if (!lostNames.contains(node.name()) && admin.getNode(node).hasHistoryId()) {
+                        return node;
+                    }
+                } catch (AdminException e) {
+                    if (e.getOutcome().getStatus() != OutcomeStatus.OUTCOME_STATUS_RETRYABLE) {
+                        throw e;
+                    }
+                }
+            }
+        }
+        throw new AdminException(Outcomes.createRetryable("no node answers that is neither lost nor empty"));
+    }
+}

@@ -1,0 +1,149 @@
+package io.shardfence.raft.lost;
+
+import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.env.Environment;
+import io.shardfence.protocol.env.Lane;
+import io.shardfence.protocol.wire.AdminReply;
+import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.Envelope;
+import io.shardfence.protocol.wire.LostNodesMessage;
+import io.shardfence.protocol.wire.LostNodesReply;
+import io.shardfence.protocol.wire.LostNodesRequest;
+import io.shardfence.protocol.wire.NodeInfo;
+import io.shardfence.protocol.wire.Outcome;
+import io.shardfence.protocol.wire.SurvivingReplica;
+import io.shardfence.protocol.wire.SurvivorReport;
+import io.shardfence.protocol.wire.Topology;
+import io.shardfence.raft.host.RaftHost;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** One node's part in {@code recover --lost-nodes}: it answers surveys, executes orders, and runs the requests that reach this node. */
+public final class LostNodeRecovery {
+    private static final long RESEND_INTERVAL_MS = 250;
+    private static final long SURVEY_TIMEOUT_MS = 2_000;
+
+    private final Environment env;
+    private final RaftHost raftHost;
+    private final Supplier<Topology> topology;
+    private final Consumer<SurvivingReplica.Builder> describeState;
+    private final Map<Long, Map<Integer, SurvivorReport>> reportsBySurvey = new TreeMap<>();
+
+    /** Sends a request to the coordinators, and calls back once, with a retryable reply after a few seconds. */
+    public interface AdminSender {
+        void sendRequest(AdminRequest request, Consumer<AdminReply> callback);
+    }
+
+    /** Exactly one of its methods runs, once. */
+    public interface Listener {
+        void onReply(LostNodesReply reply);
+
+        /** The request has changed nothing. */
+        void onRefusal(Outcome outcome);
+    }
+
+    /** {@code describeState} adds what only the state machine of a replica knows. */
+    public LostNodeRecovery(
+            Environment env,
+            RaftHost raftHost,
+            Supplier<Topology> topology,
+            Consumer<SurvivingReplica.Builder> describeState) {
+        this.describeState = describeState;
+        this.env = env;
+        this.raftHost = raftHost;
+        this.topology = topology;
+    }
+
+    /** Begins no round after {@code request.timeout_ms}. */
+    public void runRequest(LostNodesRequest request, AdminSender admin, Listener listener) {
+        Set<Integer> lostNodes = new TreeSet<>(topology.get().getLostNodesList());
+        for (String name : request.getNodesList()) {
+            Optional<NodeInfo> node = topology.get().getNodesList().stream()
+                    .filter(candidate -> candidate.getName().equals(name))
+                    .findFirst();
+            if (node.isEmpty()) {
+                listener.onRefusal(Outcomes.createNotFound("the cluster has no node " + name));
+                return;
+            }
+            lostNodes.add(node.orElseThrow().getId());
+        }
+        new RecoveryRun(env, this, request, lostNodes, admin, listener).startRound();
+    }
+
+    public void onMessage(int peer, LostNodesMessage message) {
+        if (peer <= 0) {
+            return;
+        }
+        switch (message.getBodyCase()) {
+            case SURVEY -> {
+                SurvivorReport.Builder report = raftHost.describeSurvivors(
+                                message.getSurvey().getLostNodesList())
+                        .setTopologyVersion(topology.get().getVersion());
+                report.getReplicasBuilderList().forEach(describeState);
+                sendMessage(
+                        peer,
+                        LostNodesMessage.newBuilder()
+                                .setSurveyId(message.getSurveyId())
+                                .setReport(report));
+            }
+            case REPORT -> {
+                Map<Integer, SurvivorReport> reports = reportsBySurvey.get(message.getSurveyId());
+                if (reports != null) {
+                    reports.put(peer, message.getReport());
+                }
+            }
+            case ORDER -> raftHost.continueGroup(message.getOrder());
+            case BODY_NOT_SET -> {}
+        }
+    }
+
+    void sendMessage(int node, LostNodesMessage.Builder message) {
+        if (node == env.nodeId()) {
+            onMessage(node, message.build());
+        } else {
+            env.network()
+                    .send(
+                            node,
+                            Lane.CONTROL,
+                            Envelope.newBuilder().setLostNodes(message).build());
+        }
+    }
+
+    /** With {@code asksLostNodes} it lasts until its timeout, in which a lost node that still runs would answer. */
+    void runSurvey(Set<Integer> lostNodes, boolean asksLostNodes, Consumer<SurveyResult> callback) {
+        long id = env.random().nextLong();
+        Map<Integer, SurvivorReport> reports = new TreeMap<>();
+        reportsBySurvey.put(id, reports);
+        continueSurvey(
+                id,
+                new SurveyResult(topology.get(), lostNodes, reports),
+                asksLostNodes,
+                env.scheduler().getNowMs() + SURVEY_TIMEOUT_MS,
+                callback);
+    }
+
+    private void continueSurvey(
+            long id, SurveyResult result, boolean asksLostNodes, long deadlineMs, Consumer<SurveyResult> callback) {
+        List<Integer> missingNodes = result.topology().getNodesList().stream()
+                .map(NodeInfo::getId)
+                .filter(node -> !result.reports().containsKey(node)
+                        && (asksLostNodes || !result.lostNodes().contains(node)))
+                .toList();
+        if (missingNodes.isEmpty() || env.scheduler().getNowMs() >= deadlineMs) {
+            reportsBySurvey.remove(id);
+            callback.accept(result);
+            return;
+        }
+        LostNodesMessage.Builder message = LostNodesMessage.newBuilder().setSurveyId(id);
+        message.getSurveyBuilder().addAllLostNodes(result.lostNodes());
+        missingNodes.forEach(node -> sendMessage(node, message));
+        env.scheduler()
+                .schedule(RESEND_INTERVAL_MS, () -> continueSurvey(id, result, asksLostNodes, deadlineMs, callback));
+    }
+}

@@ -1,0 +1,43 @@
+# A lost quorum has a remedy
+
+## The problem
+
+With two of a shard's three servers destroyed, `node replace` waited for ever, `recover --trust-disks` exited 0 without effect, and `status` named nothing. What worked was
+undocumented: start empty nodes under the dead names, and trust their disks. That says nothing about what was lost, and lets the dead nodes come back with a second history.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Document the empty nodes | It needs the dead machines' addresses, and has the two faults above. |
+| Count only the voters that are not lost, and elect unanimously | No survey is needed. But a removed voter that never learned of it would elect itself beside the real survivor, and a learner without a state could win. |
+| Waive the lost voters in memory, as missing witnesses are | The log never has a sole voter. But every later leader and every restart needs the command again. |
+| The coordinators drive | They may be the group that is lost. |
+| The command drives | It would be outside the simulator, and have no HTTP route. |
+| **Any surviving node surveys all, and one survivor rewrites the membership** | Chosen. A round keeps no state, so an interrupted request is simply repeated. |
+
+Survivors that are still a quorum are never forced, because they could elect a leader between the survey and the order. They only stop waiting. That is the case of one replica and both commit witnesses.
+
+The fence is in the topology, and not in Raft. Two lost voters that return have a quorum of their own membership, may hold a revocation of the survivor, and need not have a lower term.
+So every node drops their messages, and a node that hears of its loss becomes unverified. The price is that a named node never returns, not even with an empty disk.
+
+## Wrong guesses
+
+| First guess | What showed it | Rule |
+|---|---|---|
+| If neither witness knows a later entry, nothing is lost | The model, in 173,788 states: the removal of the survivor commits with all *new* voters, and no witness. | The topology must be current, and list exactly the survivor's voters (`removed-voter-rules-out-loss`). |
+| A lagging survivor loses only its last writes | 8 of 150 seeds, once they had 512 chunks and not 64. In six a recipient lacked a closed move, and its chunks had no owner for good. In two, **writes after the recovery were lost**, as a donor that lacks it would cause; that was not traced, and the rule ended both. | A forced shard serves nothing until a directive has brought its chunks, and the command lists the chunks that lack rows. |
+| A sole voter can recover alone, as in a cluster of one replica | Reasoning: its disk may be from before the shard grew again. | A reduced membership needs the current topology (`reduced-group-recovers-alone`). |
+| The repair replaces the lost members one by one | By reading: a lost target stays a learner, so the change never ends while one lacks a successor. | The target omits lost nodes that are no voters. |
+
+## Limits
+
+- The correction of ownership is tested in the simulator, and has no model. `recover --trust-disks` on an old disk can lose moves in the same way, and gets no correction.
+- If donor and recipient both lack a move, and the recipient had not finished its scan, the donor's rows are deleted although they are the last copy. The range is reported.
+- A shard without a survivor cannot be recreated empty.
+- A lost node that was only cut off serves until it reaches a survivor.
+
+## Tests
+
+`lost_nodes.pml` has six races. `LostNodesTest` scripts each verdict, the refusals, returning nodes and an old disk. `LostNodesSeedsTest` passed 150 seeds: 25 lost writes, 12 reported
+ranges, and in none did a verdict rule out a loss that happened. `RecoverLostNodesTest` loses two of three servers and coordinators on real processes.

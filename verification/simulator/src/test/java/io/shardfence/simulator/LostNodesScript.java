@@ -1,0 +1,246 @@
+package io.shardfence.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import io.shardfence.client.DataResult;
+import io.shardfence.fakes.Commands;
+import io.shardfence.fakes.FakeProcess;
+import io.shardfence.protocol.Positions;
+import io.shardfence.protocol.wire.AdminReply;
+import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.ChangeNodeCommand;
+import io.shardfence.protocol.wire.ClusterHealthQuery;
+import io.shardfence.protocol.wire.LostGroup;
+import io.shardfence.protocol.wire.LostNodesReply;
+import io.shardfence.protocol.wire.LostNodesRequest;
+import io.shardfence.protocol.wire.NodeInfo;
+import io.shardfence.protocol.wire.OperationKind;
+import io.shardfence.protocol.wire.Outcome;
+import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.raft.lost.LostNodeRecovery;
+import io.shardfence.simulator.cluster.ClusterShape;
+import io.shardfence.simulator.cluster.RuleSet;
+import io.shardfence.simulator.cluster.SimulatedClient;
+import io.shardfence.simulator.cluster.SimulatedCluster;
+import io.shardfence.simulator.cluster.SimulatedNode;
+import io.shardfence.simulator.fault.NodeFaults;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** The operator's steps around {@code recover --lost-nodes}, and rows whose loss can be counted. */
+final class LostNodesScript {
+    private static final int KEY_COUNT = 48;
+    private static final long TIMEOUT_MS = 30_000;
+
+    final Simulation simulation;
+    final SimulatedCluster cluster;
+
+    /** Each key has one writer of ascending numbers. */
+    private final long[] acknowledgedValues = new long[KEY_COUNT];
+
+    private final boolean[] busyKeys = new boolean[KEY_COUNT];
+    private SimulatedClient client;
+    private long lastValue;
+    private int commandCount;
+
+    LostNodesScript(long seed, ClusterShape shape) {
+        simulation = new Simulation(seed, shape, RuleSet.PRODUCTION, 1);
+        cluster = simulation.getCluster();
+        simulation.startCluster();
+        cluster.allowRollback();
+        client = cluster.startClient();
+        simulation.getScheduler().runFor(3_000);
+        writeAllKeys();
+    }
+
+    void writeAllKeys() {
+        simulation.waitUntil(
+                "no write is pending", () -> IntStream.range(0, KEY_COUNT).noneMatch(key -> busyKeys[key]));
+        client = cluster.startClient();
+        long firstValue = lastValue + 1;
+        IntStream.range(0, KEY_COUNT).forEach(key -> writeKey(key, TIMEOUT_MS));
+        simulation.waitUntil(
+                "every key is written", () -> Arrays.stream(acknowledgedValues).allMatch(value -> value >= firstValue));
+    }
+
+    void writeKey(int number, long timeoutMs) {
+        int key = Math.floorMod(number, KEY_COUNT);
+        if (busyKeys[key]) {
+            return;
+        }
+        busyKeys[key] = true;
+        long value = ++lastValue;
+        var unused = client.client()
+                .execute(
+                        OperationKind.OPERATION_KIND_SET,
+                        createKey(key),
+                        ByteString.copyFromUtf8(Long.toString(value)),
+                        timeoutMs,
+                        result -> {
+                            busyKeys[key] = false;
+                            acknowledgedValues[key] = result.isFailure() ? acknowledgedValues[key] : value;
+                        });
+    }
+
+    /** Reads every key, which must succeed, and returns how many are older than their last acknowledged write. */
+    int countLostWrites() {
+        SimulatedClient reader = cluster.startClient();
+        int lostCount = 0;
+        for (int key = 0; key < KEY_COUNT; key++) {
+            long acknowledgedValue = acknowledgedValues[key];
+            DataResult result = readKey(reader, createKey(key));
+            lostCount +=
+                    result.value().isEmpty() || Long.parseLong(result.value().toStringUtf8()) < acknowledgedValue
+                            ? 1
+                            : 0;
+        }
+        return lostCount;
+    }
+
+    /** Returns the positions of the keys without a row. Every key was written before the first move. */
+    List<Long> listMissingPositions() {
+        SimulatedClient reader = cluster.startClient();
+        return IntStream.range(0, KEY_COUNT)
+                .mapToObj(LostNodesScript::createKey)
+                .filter(key -> readKey(reader, key).value().isEmpty())
+                .map(Positions::hashKey)
+                .toList();
+    }
+
+    /** Returns how many chunks the shards' leaders own together. */
+    int countOwnedChunks() {
+        return IntStream.range(0, cluster.getTopology().getShardsCount())
+                .mapToObj(shard -> cluster.findShardLeader(shard).orElseThrow().findShardState(shard))
+                .flatMap(state -> state.getOwnership().getOwnedRanges().stream())
+                .mapToInt(range -> range.getEnd() - range.getStart())
+                .sum();
+    }
+
+    private DataResult readKey(SimulatedClient reader, ByteString key) {
+        DataResult result = simulation.awaitResult(callback ->
+                reader.client().execute(OperationKind.OPERATION_KIND_GET, key, ByteString.EMPTY, TIMEOUT_MS, callback));
+        assertThat(result.isFailure())
+                .as("the read of %s: %s", key.toStringUtf8(), result)
+                .isFalse();
+        return result;
+    }
+
+    /** As the command does, it keeps the groups of the dry run. */
+    LostNodesReply recoverNodes(List<SimulatedNode> lostNodes) {
+        List<LostGroup> groups = planRecovery(lostNodes).getGroupsList();
+        LostNodesReply reply = requireReply(lostNodes, false);
+        assertThat(reply.getFinished()).as("%s", reply).isTrue();
+        return reply.toBuilder().clearGroups().addAllGroups(groups).build();
+    }
+
+    LostNodesReply planRecovery(List<SimulatedNode> lostNodes) {
+        return requireReply(lostNodes, true);
+    }
+
+    Outcome requireRefusal(List<SimulatedNode> lostNodes) {
+        Message result = simulation.awaitResult(callback -> sendRequest(lostNodes, false, callback));
+        assertThat(result).isInstanceOf(Outcome.class);
+        return (Outcome) result;
+    }
+
+    /** {@code callback} gets a reply or a refusal, unless the node that runs the request fails. */
+    void sendRequest(List<SimulatedNode> lostNodes, boolean isDryRun, Consumer<Message> callback) {
+        SimulatedNode node = cluster.getMembers().stream()
+                .filter(member -> member.isRunning() && !lostNodes.contains(member))
+                .findFirst()
+                .orElseThrow();
+        LostNodesRequest request = LostNodesRequest.newBuilder()
+                .addAllNodes(
+                        lostNodes.stream().map(lost -> lost.getInfo().getName()).toList())
+                .setDryRun(isDryRun)
+                .setAcceptDataLoss(!isDryRun)
+                .setTimeoutMs(60_000)
+                .build();
+        FakeProcess process = node.getProcess();
+        (node.isCoordinator()
+                        ? node.getCoordinator().getLostNodeRecovery()
+                        : node.getServer().getLostNodeRecovery())
+                .runRequest(
+                        request,
+                        (adminRequest, onReply) -> cluster.startClient()
+                                .client()
+                                .sendAdminRequest(adminRequest, 2_000, reply -> {
+                                    if (!process.isCrashed()) {
+                                        onReply.accept(reply);
+                                    }
+                                }),
+                        new LostNodeRecovery.Listener() {
+                            @Override
+                            public void onReply(LostNodesReply reply) {
+                                callback.accept(reply);
+                            }
+
+                            @Override
+                            public void onRefusal(Outcome outcome) {
+                                callback.accept(outcome);
+                            }
+                        });
+    }
+
+    void restartNodes(List<SimulatedNode> nodes) {
+        NodeFaults.powerOff(nodes);
+        simulation.getScheduler().runFor(100);
+        nodes.forEach(SimulatedNode::start);
+        simulation.getScheduler().runFor(3_000);
+    }
+
+    void replaceNode(SimulatedNode node) {
+        NodeInfo successor =
+                ClusterShape.createNode(100 + ++commandCount, node.getInfo().getRole());
+        AdminReply reply = runRequest(AdminRequest.newBuilder()
+                .setCommand(Commands.createNodeChange(
+                        "replace-" + commandCount,
+                        ChangeNodeCommand.newBuilder()
+                                .setRemove(node.getInfo().getName())
+                                .setNode(successor)
+                                .setForce(true))));
+        Outcome outcome = reply.getCommand().getOutcome();
+        assertThat(outcome.getStatus()).as("%s", reply).isEqualTo(OutcomeStatus.OUTCOME_STATUS_OK);
+        cluster.addNode(successor.toBuilder().setId(outcome.getNodeId()).build())
+                .start();
+        simulation.getScheduler().runFor(5_000);
+    }
+
+    void waitUntilHealthy() {
+        simulation.waitWhile(() -> Optional.of(
+                        runRequest(AdminRequest.newBuilder().setClusterHealth(ClusterHealthQuery.getDefaultInstance())))
+                .filter(reply -> !reply.getClusterHealth().getOk()
+                        || cluster.getTopology().getNodesList().stream().anyMatch(NodeInfo::getLeaving))
+                .map(reply -> "the health check has returned " + reply + " for "
+                        + cluster.getTopology().getShardsList()));
+    }
+
+    AdminReply runRequest(AdminRequest.Builder request) {
+        SimulatedClient sender = cluster.startClient();
+        AdminReply reply = simulation.awaitResult(
+                callback -> sender.client().sendAdminRequest(request.build(), TIMEOUT_MS, callback));
+        sender.process().crash();
+        return reply;
+    }
+
+    List<SimulatedNode> listServers() {
+        return cluster.getMembers().stream()
+                .filter(node -> !node.isCoordinator())
+                .toList();
+    }
+
+    private LostNodesReply requireReply(List<SimulatedNode> lostNodes, boolean isDryRun) {
+        Message result = simulation.awaitResult(callback -> sendRequest(lostNodes, isDryRun, callback));
+        assertThat(result).isInstanceOf(LostNodesReply.class);
+        return (LostNodesReply) result;
+    }
+
+    private static ByteString createKey(int key) {
+        return ByteString.copyFromUtf8("key-" + key);
+    }
+}
