@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 
-/** Selects the replica that confirms an exporter's rows. One that was rebuilt from the exporter would confirm its faults too. */
+/** Selects the replica that confirms an exporter's rows. One that was rebuilt from the exporter would confirm its faults too. Among equals, the one that would end soonest confirms. */
 final class ConfirmerSelector {
     /** A clean pass of the scrub changes the origins, and a node that was silent may answer again. */
     private static final long MEMORY_MS = ExporterSelector.RETRY_INTERVAL_MS;
@@ -22,6 +22,9 @@ final class ConfirmerSelector {
             ReplicaState.REPLICA_STATE_DISK_FULL,
             ReplicaState.REPLICA_STATE_SHUTTING_DOWN);
 
+    /** Of the confirmations of table files. */
+    final ReaderCosts costs;
+
     private final int leaderNode;
     private final LongSupplier clockMs;
     private final Map<Integer, Origin> origins = new TreeMap<>();
@@ -32,6 +35,7 @@ final class ConfirmerSelector {
     ConfirmerSelector(int leaderNode, LongSupplier clockMs) {
         this.leaderNode = leaderNode;
         this.clockMs = clockMs;
+        costs = new ReaderCosts(leaderNode, clockMs);
     }
 
     /** Returns 0 if {@code exporterNode} has the only live replica. */
@@ -43,7 +47,7 @@ final class ConfirmerSelector {
                                 (MemberHealth member) -> member.getState() != ReplicaState.REPLICA_STATE_USABLE)
                         .thenComparing(member -> haveSameOrigin(exporterNode, member.getNode()))
                         .thenComparing(member -> getRecentFailureTimeMs(member.getNode()))
-                        .thenComparing(member -> member.getNode() == leaderNode))
+                        .thenComparingDouble(member -> costs.getCost(member.getNode())))
                 .map(MemberHealth::getNode)
                 .orElse(0);
     }

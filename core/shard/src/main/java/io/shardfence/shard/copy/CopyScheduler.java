@@ -38,6 +38,8 @@ public final class CopyScheduler {
     private final TreeSet<CopySender> rowQueue = new TreeSet<>(Comparator.comparingLong(CopySender::getCopyId));
     /** Copies that have caught up never finish by themselves, so they alternate with the others, in order of arrival. */
     private final Set<CopySender> caughtUpQueue = new LinkedHashSet<>();
+    /** Those of the {@link #tableQueue} whose later files wait for their next one. They go first, so that those free their slots. */
+    private final Set<CopySender> blockedSenders = new LinkedHashSet<>();
     /** The recipient of each table file in progress. */
     private final List<Integer> tableRecipients = new ArrayList<>();
 
@@ -92,13 +94,15 @@ public final class CopyScheduler {
 
     void enqueue(CopySender sender, boolean needsTable) {
         Set<CopySender> queue = needsTable ? tableQueue : sender.isCaughtUp() ? caughtUpQueue : rowQueue;
-        if (queue.add(sender)) {
+        boolean isNewlyBlocked = sender.hasBlockedExports() && blockedSenders.add(sender);
+        if (queue.add(sender) || isNewlyBlocked) {
             sendTask.request();
         }
     }
 
     void dequeue(CopySender sender) {
         tableQueue.remove(sender);
+        blockedSenders.remove(sender);
         rowQueue.remove(sender);
         caughtUpQueue.remove(sender);
     }
@@ -150,6 +154,7 @@ public final class CopyScheduler {
         }
         for (CopySender next; (next = findNextTableSender()) != null; ) {
             tableQueue.remove(next);
+            blockedSenders.remove(next);
             next.takeTurn();
         }
         if (!awaitsGrant && canSendRows()) {
@@ -160,6 +165,9 @@ public final class CopyScheduler {
 
     /** The recipient with the fewest files in progress goes first, or slow ones would come to hold them all. */
     private @Nullable CopySender findNextTableSender() {
+        if (!blockedSenders.isEmpty() && tableRecipients.size() < maxTableCount) {
+            return blockedSenders.iterator().next();
+        }
         CopySender next = null;
         int minTableCount = tableRecipients.size() < maxTableCount ? maxTableCount - SPARE_TABLE_COUNT : 0;
         for (Iterator<CopySender> senders = tableQueue.iterator(); minTableCount > 0 && senders.hasNext(); ) {

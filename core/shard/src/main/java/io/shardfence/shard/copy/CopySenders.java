@@ -37,13 +37,13 @@ public final class CopySenders {
 
     public int getWriteCost(RowAddress row, int byteCount) {
         CopySender sender = findByRow(row);
-        return sender == null ? 0 : sender.getWriteCost(row.key(), byteCount);
+        return sender == null ? 0 : sender.getAdmission().getWriteCost(row.key(), byteCount);
     }
 
     public void settleWrite(RowAddress row, int byteCount, int paidBytes) {
         CopySender sender = findByRow(row);
         if (sender != null) {
-            sender.settleWrite(byteCount, paidBytes);
+            sender.getAdmission().settleWrite(byteCount, paidBytes);
         }
     }
 
@@ -54,14 +54,14 @@ public final class CopySenders {
     public void refundWrite(RowAddress row, int costBytes) {
         CopySender sender = findByRow(row);
         if (sender != null) {
-            sender.refundWrite(costBytes);
+            sender.getAdmission().refundWrite(costBytes);
         }
     }
 
     /** Returns false if a write must wait for the copy of its chunk to catch up. */
     public boolean admitWrite(RowAddress row, int byteCount) {
         CopySender sender = findByRow(row);
-        if (sender == null || sender.admitWrite(row.key(), byteCount)) {
+        if (sender == null || sender.getAdmission().admitWrite(row.key(), byteCount)) {
             return true;
         }
         server.env().tracer().hitProbe(ShardProbe.HOT_WRITE_DELAYED);

@@ -142,6 +142,7 @@ public final class ExportDelegator {
         private int shard;
         private long changeCount;
         private boolean needsBackoff;
+        private boolean isConfirmingTable;
 
         private record Build(Copy copy, CopySource source, Consumer<@Nullable CopyBatch> onBatch) {}
 
@@ -149,6 +150,10 @@ public final class ExportDelegator {
             this.usesTable = usesTable;
             exporter = new Reader(exporterNode);
             confirmer = confirmerNode == 0 ? null : new Reader(confirmerNode);
+            isConfirmingTable = usesTable && confirmerNode != 0;
+            if (isConfirmingTable) {
+                confirmers.costs.recordStart(confirmerNode);
+            }
         }
 
         /** Returns the follower that holds the file, or 0 if the leader builds the batch. */
@@ -161,15 +166,14 @@ public final class ExportDelegator {
             return needsBackoff;
         }
 
-        /** As {@link CopySource#buildBatch}. The batch is also null if it was not confirmed. */
-        void buildBatch(
-                Copy copy, CopySource source, CopyCursor from, int maxBytes, Consumer<@Nullable CopyBatch> onResult) {
+        /** Builds the batch that {@code rows} describes, as {@link CopySource#readStep}. It is also null if it was not confirmed. */
+        void buildBatch(Copy copy, CopySource source, ExportStep rows, Consumer<@Nullable CopyBatch> onResult) {
             Consumer<@Nullable CopyBatch> onBatch = batch -> {
                 if (batch == null) {
                     rowLimit.recordFailure();
                 } else if (batch.hasTable()) {
                     rowLimit.recordTable(
-                            maxBytes,
+                            rows.getMaxBytes(),
                             batch.getTableRowByteCount(),
                             batch.getTable().getByteCount(),
                             server.getNowMs() - startTimeMs);
@@ -177,7 +181,7 @@ public final class ExportDelegator {
                 onResult.accept(batch);
             };
             if (confirmer == null && exporter.node == ownNode) {
-                source.buildBatch(from, maxBytes, batch -> {
+                source.readStep(rows, true, batch -> {
                     needsBackoff = batch == null;
                     onBatch.accept(batch);
                 });
@@ -185,12 +189,9 @@ public final class ExportDelegator {
             }
             build = new Build(copy, source, onBatch);
             shard = copy.getDirective().getDonor();
-            ExportStep step = ExportStep.newBuilder()
+            ExportStep step = rows.toBuilder()
                     .setExportId(id)
                     .setCopyId(copy.getId())
-                    .setFrom(from)
-                    .setMaxBytes(maxBytes)
-                    .setUsesTable(usesTable)
                     .setLeaderNode(ownNode)
                     .setExporterNode(exporter.node)
                     .setConfirmerNode(confirmer == null ? 0 : confirmer.node)
@@ -211,6 +212,7 @@ public final class ExportDelegator {
             if (usesTable) {
                 exporters.recordEnd(exporter.node, server.getNowMs() - startTimeMs);
             }
+            endConfirmation();
             discardBuild();
             if (loggedExports.remove(id) != null) {
                 listFollowersInUse().forEach(reader -> sendRequest(reader, true));
@@ -272,8 +274,18 @@ public final class ExportDelegator {
 
         private void recordBatch(Reader reader, CopyBatch batch, int originNode) {
             reader.batch = batch;
+            if (reader.equals(confirmer)) {
+                endConfirmation();
+            }
             confirmers.recordOrigin(reader.node, originNode);
             finishIfRead();
+        }
+
+        private void endConfirmation() {
+            if (isConfirmingTable) {
+                isConfirmingTable = false;
+                confirmers.costs.recordEnd(Objects.requireNonNull(confirmer).node, server.getNowMs() - startTimeMs);
+            }
         }
 
         private void finishIfRead() {

@@ -97,6 +97,23 @@ public final class CopySource {
         return byteCount;
     }
 
+    /** Estimates the position that a scan from {@code start} reaches after {@code byteCount} bytes. Returns null if it ends sooner. */
+    public @Nullable RowCursor estimateScanEnd(RowCursor start, long byteCount) {
+        return ScanPlanner.findEnd(state.getSpace(), state.samples::sumBytes, copy.ranges, start.getPosition(), byteCount);
+    }
+
+    /**
+     * Returns {@code batch} as the successor of the batch that ended at {@code cursor}, whose rows it must follow directly. If both were
+     * read at the same time, either may have seen the later change.
+     */
+    public static CopyBatch continueAt(CopyCursor cursor, CopyBatch batch) {
+        CopyBatch.Builder successor = batch.toBuilder().setFrom(cursor);
+        if (cursor.getLastChange().getIndex() > batch.getTo().getLastChange().getIndex()) {
+            successor.getToBuilder().setLastChange(cursor.getLastChange());
+        }
+        return successor.build();
+    }
+
     /** Returns whether all that a recipient at {@code cursor} lacks is listed in memory. */
     public boolean hasCachedChanges(CopyCursor cursor) {
         return copy.recentChanges != null
@@ -134,7 +151,8 @@ public final class CopySource {
             onBuilt.accept(
                     CopyBatch.newBuilder().setTo(completeScan(from.toBuilder().clearAwaitsConfirmation())));
         } else if (!from.getScanComplete()) {
-            scanRows(from, maxBytes, needsTable(from), true, onBuilt);
+            ExportStep.Builder step = ExportStep.newBuilder().setFrom(from).setMaxBytes(maxBytes);
+            scanRows(step.setUsesTable(needsTable(from)).build(), true, onBuilt);
         } else if (needsDeleteRecords(from)) {
             scanDeleteRecords(from, maxBytes, true, onBuilt);
         } else if (hasCachedChanges(from)) {
@@ -152,7 +170,7 @@ public final class CopySource {
         if (needsDeleteRecords(step.getFrom())) {
             scanDeleteRecords(step.getFrom(), step.getMaxBytes(), keepsRows, onBuilt);
         } else {
-            scanRows(step.getFrom(), step.getMaxBytes(), step.getUsesTable(), keepsRows, onBuilt);
+            scanRows(step, keepsRows, onBuilt);
         }
     }
 
@@ -270,25 +288,26 @@ public final class CopySource {
                 : to.toBuilder().setLastChange(newest).build();
     }
 
-    private void scanRows(
-            CopyCursor from,
-            int maxBytes,
-            boolean usesTable,
-            boolean keepsRows,
-            Consumer<CopyBatch.@Nullable Builder> onBuilt) {
+    private void scanRows(ExportStep step, boolean keepsRows, Consumer<CopyBatch.@Nullable Builder> onBuilt) {
+        CopyCursor from = step.getFrom();
+        int maxBytes = step.getMaxBytes();
         int maxExtentCount = Math.max(1, Math.min(MAX_EXTENTS_PER_BATCH, maxBytes / BATCH_BYTES_PER_EXTENT));
         List<Extent> extents = listExtents(getScannedChunkEnd(from), maxExtentCount + 1);
         RowCursor afterExtents = extents.size() > maxExtentCount
                 ? StoreKeys.createCursor(
                         state.getSpace(), extents.get(maxExtentCount).start())
                 : null;
+        RowCursor end = step.hasEnd()
+                        && (afterExtents == null || Disputes.CURSOR_ORDER.compare(step.getEnd(), afterExtents) < 0)
+                ? step.getEnd()
+                : afterExtents;
         // The scan itself sees every change that precedes its first batch.
         CopyCursor.Builder to = CopyCursor.newBuilder()
                 .setChangeCount(from.hasScanCursor() ? from.getChangeCount() : copy.changeCount)
                 .setRewindIndex(from.getRewindIndex())
-                .setUsesTables(usesTable);
+                .setUsesTables(step.getUsesTable());
         Function<@Nullable RowCursor, CopyBatch.Builder> createBatch = nextRow -> {
-            RowCursor next = nextRow != null ? nextRow : afterExtents;
+            RowCursor next = nextRow != null ? nextRow : end;
             return CopyBatch.newBuilder().setTo(next == null ? endScan(to) : to.setScanCursor(next));
         };
         RowSnapshot snapshot = state.openSnapshot(extents.subList(0, Math.min(extents.size(), maxExtentCount)));
@@ -308,11 +327,7 @@ public final class CopySource {
                         .setScanDigest(digester.getHash());
                 onBuilt.accept(export.failed() ? null : keepsRows ? addTable(batch, from, export) : batch);
             };
-            if (keepsRows) {
-                snapshot.exportTable(from.getScanCursor(), keyPrefix, maxBytes, digester, onExport);
-            } else {
-                snapshot.checkTableRows(from.getScanCursor(), keyPrefix, maxBytes, digester, onExport);
-            }
+            snapshot.exportTable(step, keyPrefix, digester, keepsRows, onExport);
         } else {
             snapshot.readRawPage(from.getScanCursor(), maxBytes, stored -> {
                 if (digester.countIntactRows(stored) < stored.keys().size()) {

@@ -1,5 +1,6 @@
 package io.shardfence.shard.state;
 
+import io.shardfence.protocol.wire.ExportStep;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.env.KeyRange;
@@ -122,14 +123,19 @@ public final class RowSnapshot implements AutoCloseable {
         snapshot.readPage(listRanges(from), Integer.MAX_VALUE, maxBytes, onReadablePage, onDamagedPage);
     }
 
-    /** Writes a table file whose keys begin with {@code keyPrefix} instead of their table and storage id. */
-    void exportTable(RowCursor from, byte[] keyPrefix, long maxBytes, RowCheck check, Consumer<TableExport> onExport) {
-        snapshot.exportTable(listRanges(from), StoreKeys.ID_PREFIX_BYTES, keyPrefix, maxBytes, check, onExport);
-    }
-
-    /** As {@link #exportTable}, without the file. */
-    void checkTableRows(RowCursor from, byte[] keyPrefix, long maxBytes, RowCheck check, Consumer<TableExport> onEnd) {
-        snapshot.checkTableRows(listRanges(from), StoreKeys.ID_PREFIX_BYTES, keyPrefix, maxBytes, check, onEnd);
+    /**
+     * Exports the rows of {@code step}, under keys that begin with {@code keyPrefix} instead of their table and storage id. Unless it
+     * {@code writesFile}, only {@code check} gets them.
+     */
+    void exportTable(ExportStep step, byte[] keyPrefix, RowCheck check, boolean writesFile, Consumer<TableExport> onEnd) {
+        List<KeyRange> ranges = step.hasEnd()
+                ? listRangesBelow(step.getFrom().getScanCursor(), step.getEnd().getPosition())
+                : listRanges(step.getFrom().getScanCursor());
+        if (writesFile) {
+            snapshot.exportTable(ranges, StoreKeys.ID_PREFIX_BYTES, keyPrefix, step.getMaxBytes(), check, onEnd);
+        } else {
+            snapshot.checkTableRows(ranges, StoreKeys.ID_PREFIX_BYTES, keyPrefix, step.getMaxBytes(), check, onEnd);
+        }
     }
 
     @Override
@@ -177,17 +183,27 @@ public final class RowSnapshot implements AutoCloseable {
         return listRanges(from, Integer.MAX_VALUE);
     }
 
+    /** {@code endPosition} must exceed that of {@code from}. */
+    private List<KeyRange> listRangesBelow(RowCursor from, long endPosition) {
+        return listRanges(from, space.getChunk(endPosition - 1) + 1, endPosition - 1);
+    }
+
     private List<KeyRange> listRanges(RowCursor from, int endChunk) {
+        return listRanges(from, endChunk, -1L);
+    }
+
+    private List<KeyRange> listRanges(RowCursor from, int endChunk, long lastPosition) {
         int firstChunk = space.getChunk(from.getPosition());
         List<KeyRange> ranges = new ArrayList<>();
         for (Extent extent : extents) {
             int end = Math.min(endChunk, extent.end());
             if (Math.max(firstChunk, extent.start()) < end) {
+                long extentLastPosition = space.getLastPosition(end - 1);
                 ranges.add(StoreKeys.encodeRange(
                         StoreKeys.ROW,
                         extent.storageId(),
                         extent.start() > firstChunk ? StoreKeys.createCursor(space, extent.start()) : from,
-                        space.getLastPosition(end - 1)));
+                        Long.compareUnsigned(lastPosition, extentLastPosition) < 0 ? lastPosition : extentLastPosition));
             }
         }
         return ranges;

@@ -199,7 +199,7 @@ class CopySenderTest {
     private static int exhaustWriteCredit(CopySender sender) {
         ByteString key = ByteString.copyFromUtf8("unchanged");
         int byteCount = 0;
-        while (byteCount < MAX_ADMITTED_BYTES && sender.admitWrite(key, 1)) {
+        while (byteCount < MAX_ADMITTED_BYTES && sender.getAdmission().admitWrite(key, 1)) {
             byteCount++;
         }
         return byteCount;

@@ -171,8 +171,7 @@ class FollowerExportsTest {
         export.buildBatch(
                 donor.getCopy(1),
                 new CopySource(donor.state, donor.getCopy(1), RaftHost.getGroupPrefix(1), 0),
-                CopyCursor.getDefaultInstance(),
-                1 << 20,
+                ExportStep.newBuilder().setMaxBytes(1 << 20).setUsesTable(true).build(),
                 batches::add);
         return export;
     }

@@ -126,7 +126,7 @@ public final class TableEncoder {
         properties.dataBlockCount++;
         if (isLast || indexPartition.getByteCount() >= INDEX_PARTITION_BYTES) {
             ByteBuffer block = indexPartition.finishBlock();
-            partitions.add(new Partition(separator, ByteBuffer.wrap(Arrays.copyOf(block.array(), block.limit()))));
+            partitions.add(new Partition(separator, ByteBuffer.allocate(block.limit()).put(block).flip()));
         }
     }
 
