@@ -23,7 +23,7 @@ def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="scripts/measure-jobs", description=__doc__)
     parser.add_argument("launcher", nargs="?", type=Path, default=OWN_LAUNCHER, help="any build from 0.6.2 on")
     parser.add_argument("--rows-mib", type=int, nargs="+", default=[4000], help="with two sizes, also the slope")
-    parser.add_argument("--jobs", nargs="*", choices=JOBS, default=JOBS, help="the jobs after the import")
+    parser.add_argument("--jobs", nargs="*", choices=[*JOBS, "abort"], default=JOBS, help="the jobs after the import")
     parser.add_argument("--tls", action="store_true", help="use credentials, and an encrypted repository")
     parser.add_argument("--latency-budget", default="5ms")
     parser.add_argument("--merge-wait", type=float, default=8, help="seconds after the moves that count in their costs")

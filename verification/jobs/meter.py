@@ -69,6 +69,8 @@ class Meter:
         """Writes during the block, and then adds the latencies to the results."""
         command = self.cluster.build.create_driver_command("probe", self.cluster.file.path, PROBE_WRITES_PER_S)
         with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) as self.probe:
+            if b"ready\n" not in (self.probe.stdout or []):
+                raise RuntimeError("the probe ended during its warm-up")
             time.sleep(PROBE_WARMUP_S)
             yield
             samples = json.loads(self.probe.communicate()[0].splitlines()[-1])
@@ -97,6 +99,10 @@ class Meter:
         time.sleep(BASELINE_S)
         self.baseline_cores = (self.read_counters().node_cpu_s - before.node_cpu_s) / BASELINE_S
         self.results.append(Result("idle", before.unix_s, BASELINE_S))
+
+    def measure_latency(self, name: str, start_unix_s: float, duration_s: float) -> None:
+        time.sleep(max(0, start_unix_s + duration_s - time.time()))
+        self.results.append(Result(name, start_unix_s, duration_s))
 
     def measure_job(self, job: str, run_job: Callable[[], float], min_compaction_wait_s: float = 0) -> None:
         """`run_job` returns the logical bytes that it processed. The costs include the compactions after it."""

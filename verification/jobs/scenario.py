@@ -19,6 +19,7 @@ from jobs.meter import MIB, Meter, Result
 CHUNK_MIB = 56
 SHARD_COUNT = 6
 REPAIR_TIMEOUT_S = 2
+ABORTED_SHARE = 0.5
 LOST_SERVER = "server-6"
 
 
@@ -59,6 +60,8 @@ class Scenario:
                     self.measure_command(meter, "full", "backup", *self.repository_options)
                 if "backup" in jobs:
                     self.measure_nights(meter)
+                if "abort" in jobs:
+                    self.measure_abort(meter)
                 if "move" in jobs or "repair" in jobs:
                     meter.measure_job("move", partial(self.run_moves, cluster), self.options.merge_wait)
                     cluster.run_command("stop")
@@ -135,6 +138,30 @@ class Scenario:
         cluster.run_command("start", "--hold", "default")
         wait_until(lambda: (status := cluster.get_json("/v1/status"))["balanced"] and not status["moves_in_flight"])
         return self.sum_bytes(cluster, lambda shard: shard["shard"] % 2 == 1)
+
+    def measure_abort(self, meter: Meter) -> None:
+        """Aborts a reshard of half of the rows to one shard, when a share of them is copied."""
+        cluster = meter.cluster
+        closed_hour = (time.gmtime().tm_hour + 12) % 24
+        cluster.run_command("balancer", "set", "--windows", f"{closed_hour:02}:00-{closed_hour:02}:01")
+        cluster.run_command("start", "--hold", "default")
+
+        def get_copied_bytes() -> float:
+            progress = cluster.get_json("/v1/jobs/reshard")["progress"]
+            return float(self.logical_bytes / 2 * progress["bytes_done"] / max(1, progress["bytes_total"]))
+
+        def run_reshard() -> float:
+            cluster.run_command("reshard", "--id", "reshard", "--range", "0%..50%", "--to", 1)
+            wait_until(lambda: get_copied_bytes() >= ABORTED_SHARE * self.logical_bytes / 2)
+            return get_copied_bytes()
+
+        meter.measure_job("reshard", run_reshard)
+        cluster.run_command("abort", "reshard")
+        end_unix_s = time.time()
+        meter.measure_latency("ok+1s", end_unix_s + 1, 1)
+        meter.measure_latency("ok+2s", end_unix_s + 2, 8)
+        cluster.run_command("stop")
+        cluster.run_command("balancer", "set", "--windows", "always")
 
     def measure_repair(self, meter: Meter) -> None:
         cluster = meter.cluster

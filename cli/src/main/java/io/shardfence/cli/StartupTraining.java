@@ -106,7 +106,8 @@ public final class StartupTraining {
                 .addNode(NodeEntry.Role.SERVER, Ports.LOOPBACK_HOST, "", port + 9, port + 10, port + 11)
                 .setCredentialsDirectory("credentials")
                 .setShardCount(2)
-                .setReplicaCount(1)
+                // Followers export, confirm and relay. A lambda that the archive lacks takes milliseconds to link.
+                .setReplicaCount(2)
                 .build()
                 .save();
     }

@@ -1,8 +1,6 @@
 package io.shardfence.shard.copy;
 
-import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Limits;
-import io.shardfence.protocol.env.TokenBucket;
 import io.shardfence.protocol.wire.CopyBatch;
 import io.shardfence.protocol.wire.CopyCursor;
 import io.shardfence.protocol.wire.CopyReply;
@@ -15,12 +13,9 @@ import io.shardfence.raft.host.RaftHost;
 import io.shardfence.shard.copy.CopyRequests.Sent;
 import io.shardfence.shard.state.Copy;
 import io.shardfence.shard.state.CopySource;
-import io.shardfence.shard.state.RecentChanges;
 import io.shardfence.shard.state.ShardProbe;
 import io.shardfence.shard.state.ShardState;
 import java.util.List;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -354,7 +349,9 @@ public final class CopySender {
         } else if (!requests.isEmpty() || isBuilding() || (cursor.getScanComplete() && isCaughtUp())) {
             return CopyWaitReason.COPY_WAIT_REASON_NONE;
         }
-        return limits.isThrottleOpen() ? CopyWaitReason.COPY_WAIT_REASON_QUEUED : CopyWaitReason.COPY_WAIT_REASON_THROTTLED;
+        return limits.isThrottleOpen()
+                ? CopyWaitReason.COPY_WAIT_REASON_QUEUED
+                : CopyWaitReason.COPY_WAIT_REASON_THROTTLED;
     }
 
     private boolean isDisputed() {

@@ -3,7 +3,6 @@ package io.shardfence.shard.copy;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.CopyBatch;
-import io.shardfence.protocol.wire.CopyCursor;
 import io.shardfence.protocol.wire.Dispute;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.ExportReply;

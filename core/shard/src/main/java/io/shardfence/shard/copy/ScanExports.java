@@ -1,12 +1,12 @@
 package io.shardfence.shard.copy;
 
-import io.shardfence.shard.state.ShardProbe;
 import io.shardfence.protocol.wire.CopyBatch;
 import io.shardfence.protocol.wire.CopyCursor;
 import io.shardfence.protocol.wire.ExportStep;
 import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.shard.state.Copy;
 import io.shardfence.shard.state.CopySource;
+import io.shardfence.shard.state.ShardProbe;
 import java.util.ArrayDeque;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +64,9 @@ final class ScanExports {
 
     /** Returns whether it is known where another export would begin. */
     boolean canStartExport(boolean isParallel) {
-        return parts.isEmpty() || hasMissingPart() || (isParallel && parts.getLast().step.hasEnd());
+        return parts.isEmpty()
+                || hasMissingPart()
+                || (isParallel && parts.getLast().step.hasEnd());
     }
 
     /** {@link #canStartExport} must hold. {@code releaseReservation} runs when the batch is no longer needed. */
@@ -95,7 +97,9 @@ final class ScanExports {
             parts.addLast(part);
         }
         if (parts.size() > 1) {
-            server.env().tracer().hitProbe(isMissingPart ? ShardProbe.MISSING_PART_EXPORTED : ShardProbe.EXPORTED_IN_PARALLEL);
+            server.env()
+                    .tracer()
+                    .hitProbe(isMissingPart ? ShardProbe.MISSING_PART_EXPORTED : ShardProbe.EXPORTED_IN_PARALLEL);
         }
         part.export.buildBatch(copy, source, part.step, batch -> onResult(part, batch));
     }

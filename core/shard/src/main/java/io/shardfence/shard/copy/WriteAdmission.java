@@ -70,7 +70,8 @@ final class WriteAdmission {
         WriteCredit credit = getCredit();
         SharedCredit sharedCredit = server.copyScheduler().getSharedCredit();
         if (!credit.admitsWrite(costBytes) && isDelayingWrites()) {
-            // Only its own credit bounds a copy that its job throttles, and the backlog of one that is about to be frozen.
+            // Only its own credit bounds a copy that its job throttles, and the backlog of one that is about to be
+            // frozen.
             return copy.getDirective().getBytesPerSecond() == 0
                     && !sender.mayFreezeSoon()
                     && sharedCredit.admitWrite(costBytes);

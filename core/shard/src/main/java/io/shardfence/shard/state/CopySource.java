@@ -99,7 +99,8 @@ public final class CopySource {
 
     /** Estimates the position that a scan from {@code start} reaches after {@code byteCount} bytes. Returns null if it ends sooner. */
     public @Nullable RowCursor estimateScanEnd(RowCursor start, long byteCount) {
-        return ScanPlanner.findEnd(state.getSpace(), state.samples::sumBytes, copy.ranges, start.getPosition(), byteCount);
+        return ScanPlanner.findEnd(
+                state.getSpace(), state.samples::sumBytes, copy.ranges, start.getPosition(), byteCount);
     }
 
     /**

@@ -1,6 +1,5 @@
 package io.shardfence.shard.state;
 
-import io.shardfence.protocol.wire.ExportStep;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.env.KeyRange;
@@ -10,6 +9,7 @@ import io.shardfence.protocol.env.StorePage;
 import io.shardfence.protocol.env.StoreSnapshot;
 import io.shardfence.protocol.env.TableExport;
 import io.shardfence.protocol.wire.CutPageRequest;
+import io.shardfence.protocol.wire.ExportStep;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.ScanKeys;
@@ -127,7 +127,8 @@ public final class RowSnapshot implements AutoCloseable {
      * Exports the rows of {@code step}, under keys that begin with {@code keyPrefix} instead of their table and storage id. Unless it
      * {@code writesFile}, only {@code check} gets them.
      */
-    void exportTable(ExportStep step, byte[] keyPrefix, RowCheck check, boolean writesFile, Consumer<TableExport> onEnd) {
+    void exportTable(
+            ExportStep step, byte[] keyPrefix, RowCheck check, boolean writesFile, Consumer<TableExport> onEnd) {
         List<KeyRange> ranges = step.hasEnd()
                 ? listRangesBelow(step.getFrom().getScanCursor(), step.getEnd().getPosition())
                 : listRanges(step.getFrom().getScanCursor());
@@ -203,7 +204,9 @@ public final class RowSnapshot implements AutoCloseable {
                         StoreKeys.ROW,
                         extent.storageId(),
                         extent.start() > firstChunk ? StoreKeys.createCursor(space, extent.start()) : from,
-                        Long.compareUnsigned(lastPosition, extentLastPosition) < 0 ? lastPosition : extentLastPosition));
+                        Long.compareUnsigned(lastPosition, extentLastPosition) < 0
+                                ? lastPosition
+                                : extentLastPosition));
             }
         }
         return ranges;

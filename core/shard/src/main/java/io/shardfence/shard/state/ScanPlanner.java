@@ -21,9 +21,10 @@ final class ScanPlanner {
     static @Nullable RowCursor findEnd(
             ChunkSpace space, ChunkSizes sizes, List<ChunkRange> ranges, long startPosition, long byteCount) {
         int firstChunk = space.getChunk(startPosition);
-        long passedStepCount =
-                Long.divideUnsigned(startPosition - space.getFirstPosition(firstChunk), getStepWidth(space, firstChunk));
-        long remainingBytes = byteCount + sizes.sumBytes(firstChunk, firstChunk + 1) * passedStepCount / STEPS_PER_CHUNK;
+        long passedStepCount = Long.divideUnsigned(
+                startPosition - space.getFirstPosition(firstChunk), getStepWidth(space, firstChunk));
+        long remainingBytes =
+                byteCount + sizes.sumBytes(firstChunk, firstChunk + 1) * passedStepCount / STEPS_PER_CHUNK;
         for (ChunkRange range : ranges) {
             int start = Math.max(firstChunk, range.getStart());
             long rangeBytes = start < range.getEnd() ? sizes.sumBytes(start, range.getEnd()) : 0;

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.protocol.Disputes;
 import io.shardfence.protocol.wire.CopyBatch;
-import io.shardfence.protocol.wire.CopyCursor;
 import io.shardfence.protocol.wire.Dispute;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.ExportStep;

@@ -2,6 +2,7 @@ package io.shardfence.server.warmup;
 
 import io.shardfence.protocol.wire.ShardEntry;
 import io.shardfence.shard.copy.CopyScheduler;
+import io.shardfence.storage.rocks.snapshot.TableWriter;
 import io.shardfence.storage.table.DiskTableFiles;
 import io.shardfence.transfer.Pacer;
 import java.io.IOException;
@@ -42,6 +43,7 @@ public final class ServerWarmUp {
 
     private static void loadClasses() {
         try {
+            TableWriter.warmUp();
             for (Class<?> member : JAR_MEMBERS) {
                 loadClasses(Path.of(member.getProtectionDomain()
                         .getCodeSource()

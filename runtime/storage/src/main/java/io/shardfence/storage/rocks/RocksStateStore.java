@@ -34,7 +34,6 @@ import io.shardfence.storage.rocks.snapshot.LiveRowSource;
 import io.shardfence.storage.rocks.snapshot.RocksSnapshot;
 import io.shardfence.storage.rocks.snapshot.RowTableOutput;
 import io.shardfence.storage.rocks.snapshot.SnapshotRenewer;
-import io.shardfence.storage.rocks.snapshot.TableWriter;
 import io.shardfence.storage.rocks.view.DeletedRanges;
 import io.shardfence.storage.rocks.view.PreservedRows;
 import io.shardfence.storage.rocks.view.RowCursor;
@@ -148,9 +147,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
         startReclamation(reclaimIntervalMs);
         // A flush that RocksDB started by itself may fail too, and only the flusher repeats it.
         threads.writer.repeat(Reclaimer.ROUND_INTERVAL_MS, flusher::poll);
-        if (options.partitionsTables()) {
-            threads.exporters.submit(TableWriter::warmUp);
-        }
+        if (options.partitionsTables()) {}
     }
 
     @Override

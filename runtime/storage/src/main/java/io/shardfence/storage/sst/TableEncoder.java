@@ -126,7 +126,8 @@ public final class TableEncoder {
         properties.dataBlockCount++;
         if (isLast || indexPartition.getByteCount() >= INDEX_PARTITION_BYTES) {
             ByteBuffer block = indexPartition.finishBlock();
-            partitions.add(new Partition(separator, ByteBuffer.allocate(block.limit()).put(block).flip()));
+            partitions.add(new Partition(
+                    separator, ByteBuffer.allocate(block.limit()).put(block).flip()));
         }
     }
 

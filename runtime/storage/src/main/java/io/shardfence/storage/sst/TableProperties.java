@@ -40,6 +40,8 @@ public final class TableProperties {
     ByteBuffer encodeBlock() throws IOException {
         putNumber("num.entries", entryCount);
         putNumber("deleted.keys", deletionCount);
+        putNumber("merge.operands", 0);
+        putNumber("num.range-deletions", 0);
         putNumber("raw.key.size", keyByteCount);
         putNumber("raw.value.size", valueByteCount);
         putNumber("num.data.blocks", dataBlockCount);

@@ -39,6 +39,8 @@ public final class JobsDriver {
                         Arrays.stream(arguments).skip(3).map(RowChange::valueOf).toList());
             case "probe" -> {
                 try (ShardfenceClient client = ShardfenceClient.connect(Path.of(arguments[1]))) {
+                    LatencyProbe.warmUp(client);
+                    System.out.println("ready");
                     yield new LatencyProbe().runProbe(client, Integer.parseInt(arguments[2]), System.in);
                 }
             }

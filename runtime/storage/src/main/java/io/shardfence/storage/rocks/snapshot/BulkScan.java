@@ -3,6 +3,8 @@ package io.shardfence.storage.rocks.snapshot;
 import io.shardfence.storage.rocks.database.StateDatabase;
 import io.shardfence.storage.rocks.view.RowCursor;
 import io.shardfence.storage.table.DiskTableFiles;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.ByteBuffer;
 import org.rocksdb.PerfContext;
 import org.rocksdb.PerfLevel;
@@ -11,6 +13,7 @@ import org.rocksdb.RocksDBException;
 
 /** Passes the rows of a long scan to a visitor. It charges the pacer for the blocks that its thread reads, and blocks to keep the rate. */
 final class BulkScan implements RowCursor.Visitor {
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final int BUFFER_BYTES = 64 << 10;
 
     /** RocksJava fills an array faster than a direct buffer, whose class it looks up twice in each call. */
@@ -20,7 +23,7 @@ final class BulkScan implements RowCursor.Visitor {
     private final DiskTableFiles tableFiles;
     private final PerfContext threadCounters;
     private long unpacedRowByteCount;
-    private long pacedTimeNs = System.nanoTime();
+    private long pacedWaitNs = getWaitClockNs();
 
     /** {@code value} has an array, and is valid only during the call. */
     interface Visitor {
@@ -50,9 +53,14 @@ final class BulkScan implements RowCursor.Visitor {
         long byteCount = threadCounters.getBlockReadByte();
         threadCounters.reset();
         if (byteCount > 0) {
-            tableFiles.paceRead(byteCount, System.nanoTime() - pacedTimeNs);
+            tableFiles.paceRead(byteCount, Math.max(0, getWaitClockNs() - pacedWaitNs));
         }
-        pacedTimeNs = System.nanoTime();
+        pacedWaitNs = getWaitClockNs();
         unpacedRowByteCount = 0;
+    }
+
+    /** Stands still while the thread computes, so that the pacer does not take slow code or a slow visitor for a busy disk. */
+    private static long getWaitClockNs() {
+        return System.nanoTime() - THREADS.getCurrentThreadCpuTime();
     }
 }
