@@ -59,6 +59,28 @@ class RespHalfCloseTest {
         }
     }
 
+    /** The open connection and the scripts are served by different threads, if the machine has more than two cores. */
+    @Test
+    void scriptMayWriteAKeyWhoseLastWriteHasJustBeenAnswered() throws IOException {
+        try (Socket persistent = new Socket(
+                cluster.getFirstServer().host(), cluster.getFirstServer().respPort())) {
+            for (int index = 0; index < 300; index++) {
+                persistent.getOutputStream().write("SET key first\n".getBytes(US_ASCII));
+                assertThat(persistent.getInputStream().readNBytes(5))
+                        .asString(US_ASCII)
+                        .isEqualTo("+OK\r\n");
+                try (Socket script = new Socket(
+                        cluster.getFirstServer().host(),
+                        cluster.getFirstServer().respPort())) {
+                    script.getOutputStream().write("SET key second\n".getBytes(US_ASCII));
+                    script.shutdownOutput();
+
+                    assertThat(script.getInputStream()).hasContent("+OK\r\n");
+                }
+            }
+        }
+    }
+
     @Test
     void incompleteLastCommandGetsAnError() throws IOException {
         try (Socket socket = new Socket(

@@ -19,6 +19,7 @@ import io.shardfence.protocol.wire.WriteId;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -44,6 +45,9 @@ public final class ClientGroup implements Endpoint {
     private long[] polledSequences = new long[0];
 
     private Topology nodeTopology;
+
+    /** What all members are told after the next poll, in order. */
+    private List<Consumer<ClusterClient>> notifications = new ArrayList<>();
 
     /** {@code primary} is the client of the logic thread, which must also be an endpoint of the network. */
     public ClientGroup(Environment env, ClusterClient primary, ReadPermit.Source permitSource) {
@@ -80,12 +84,12 @@ public final class ClientGroup implements Endpoint {
             return;
         }
         Envelope content = DataRelays.unwrapMessage(message);
-        if (content.hasDataReply()) {
-            // A forwarder also receives the replies that are meant for other clients.
-            if (!message.hasDataRelay() || message.getDataRelay().getSource() != 0) {
-                deliverDataReply(peer, message, content.getDataReply());
-            }
-        } else if (content.hasShardQueryReply() || content.hasAdminReply()) {
+        // A forwarder also receives the replies that are meant for other clients.
+        boolean isForOthers = message.hasDataRelay() && message.getDataRelay().getSource() == 0;
+        if (content.hasDataReply() && !isForOthers) {
+            markAddressees(content.getDataReply());
+            queueNotification(client -> client.onMessage(peer, message));
+        } else if ((content.hasShardQueryReply() || content.hasAdminReply()) && !isForOthers) {
             notifyMembers(client -> client.onMessage(peer, message));
         }
     }
@@ -104,13 +108,12 @@ public final class ClientGroup implements Endpoint {
         }
     }
 
-    private void deliverDataReply(int peer, Envelope message, DataReply reply) {
+    private void markAddressees(DataReply reply) {
         for (Result result : reply.getResultsList()) {
             Member member = membersBySession.get(result.getSession());
             if (member != null) {
                 member.isAddressed = true;
                 member.answeredSequence = Math.max(member.answeredSequence, result.getSequence());
-                pollTask.request();
             }
         }
         for (WriteId write : reply.getUnconfirmedWritesList()) {
@@ -119,26 +122,49 @@ public final class ClientGroup implements Endpoint {
                 member.isAddressed = true;
             }
         }
-        for (Member member : members) {
-            Runnable delivery = () -> member.client.onMessage(peer, message);
-            if (member.isAddressed || reply.getLedShardsCount() > 0) {
-                member.thread.execute(delivery);
-            } else {
-                member.thread.executeLazily(delivery);
-            }
-            member.isAddressed = false;
+        if (reply.getLedShardsCount() > 0) {
+            members.forEach(member -> member.isAddressed = true);
         }
     }
 
-    /** A connection that the next poll does not show was opened after these writes began, and so was closed after them. */
-    private void awaitPoll() {
-        long[] sequences = new long[members.size()];
-        members.forEach(member -> sequences[member.index] = member.answeredSequence);
-        env.scheduler().schedule(0, () -> polledSequences = sequences);
+    private void notifyMembers(Consumer<ClusterClient> notification) {
+        if (!members.isEmpty()) {
+            members.forEach(member -> member.isAddressed = true);
+            queueNotification(notification);
+        }
     }
 
-    private void notifyMembers(Consumer<ClusterClient> task) {
-        members.forEach(member -> member.thread.execute(() -> task.accept(member.client)));
+    private void queueNotification(Consumer<ClusterClient> notification) {
+        notifications.add(notification);
+        pollTask.request();
+    }
+
+    /**
+     * A connection that the next poll does not show was opened after the answered writes began. Their results wait for that poll too,
+     * so that a {@link Handover} covers every write whose client has had its reply. Otherwise a script that half-closes could be
+     * refused for a conflict with the script before it.
+     */
+    private void awaitPoll() {
+        List<Consumer<ClusterClient>> batch = notifications;
+        notifications = new ArrayList<>();
+        long[] sequences = new long[members.size()];
+        BitSet addressees = new BitSet();
+        for (Member member : members) {
+            sequences[member.index] = member.answeredSequence;
+            addressees.set(member.index, member.isAddressed);
+            member.isAddressed = false;
+        }
+        env.scheduler().schedule(0, () -> {
+            polledSequences = sequences;
+            for (Member member : members) {
+                Runnable delivery = () -> batch.forEach(notification -> notification.accept(member.client));
+                if (addressees.get(member.index)) {
+                    member.thread.execute(delivery);
+                } else {
+                    member.thread.executeLazily(delivery);
+                }
+            }
+        });
     }
 
     /** The logical times and the members' sequences from before a connection was opened. It is immutable. */

@@ -142,7 +142,6 @@ class RouterThreadsTest {
     @ValueSource(ints = {0, 1})
     void halfClosedScriptMayWriteAKeyThatEitherThreadHasJustWritten(int previousThreadIndex) {
         runOperation(getThread(previousThreadIndex), new Caller(), OPERATION_KIND_SET, OLD_VALUE);
-        simulation.getScheduler().runFor(1);
 
         assertThat(runAbandonedSet(router.getGroup().prepareHandover(), NEW_VALUE)
                         .status())
