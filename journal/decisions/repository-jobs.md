@@ -43,3 +43,14 @@ The coordinator now gives each server two uploads at a time, first of the shards
 ## Not done
 
 - The cut has run with 120 shards, and not with thousands.
+
+## Work that never ended
+
+Of 12,000 new seeds, 13 left a backup or a verification unfinished after 120 s without new faults. The fixed seeds had shown none. Two causes were confirmed by tests that fail without their fixes; the other seeds were not traced singly.
+
+| Cause | Fix | Rejected |
+|---|---|---|
+| A server with a hung disk answers the polls of its upload, so the backup waited ten minutes and then failed. | Work leaves a server that the coordinator does not count as working, if another one is. | A shorter stall timeout: an upload may rightly wait that long behind others. |
+| Each leader gave a task a random id and server, so a task that outlasted a leadership began again for ever. On 400 machines that kept a backup from being published. | The id is a hash of the job and the task, the server follows from it by rendezvous hashing, and a leader that steps down cancels nothing. | Logging the id and the server: it costs an entry for each task. |
+
+A new leader can so receive a result that is up to 30 s old. That is no new case: any reply may be delayed, and a task of a former leader could always run on.

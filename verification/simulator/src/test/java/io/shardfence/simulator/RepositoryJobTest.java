@@ -32,6 +32,7 @@ import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.RuleSet;
 import io.shardfence.simulator.cluster.SimulatedCluster;
 import io.shardfence.simulator.cluster.SimulatedNode;
+import io.shardfence.simulator.fault.NodeFaults;
 import io.shardfence.simulator.workload.MemoryRepository;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -129,6 +130,30 @@ class RepositoryJobTest {
 
         assertThat(awaitEnd(JOB).getResult().getBackup().getBackup()).isEqualTo("backup-00001");
         assertThat(repository.listFullBackupIds()).containsExactly("backup-00000");
+        simulation.checkHistory();
+    }
+
+    @Test
+    void taskThatOutlastsEveryLeadershipEnds() {
+        repository.delayMerge("backup-00003", 10_000);
+        sendRequest(repository.createScheduleRequest("on", 10_000));
+        simulation.getScheduler().repeat(3_000, () -> simulation.getOperator().requestStepDown(3_000));
+
+        simulation.getScheduler().runFor(100_000);
+
+        assertThat(repository.listMergedIds()).contains("backup-00003");
+    }
+
+    @Test
+    void uploadLeavesAServerWhoseDiskHangs() {
+        dropsCall = call -> call.getQuery().getBackup().hasUpload();
+        submitBackup(JOB);
+        waitForJob(JOB, job -> job.getStage().equals("uploading"));
+
+        var unused = NodeFaults.stallDisk(cluster.findShardLeader(0).orElseThrow(), 3_600_000);
+        dropsCall = call -> false;
+
+        assertThat(awaitEnd(JOB).getState()).isEqualTo(JobState.JOB_STATE_COMMITTED);
         simulation.checkHistory();
     }
 

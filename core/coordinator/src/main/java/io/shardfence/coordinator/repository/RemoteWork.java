@@ -98,6 +98,10 @@ final class RemoteWork {
             recordFailure(reply);
         } else if (progress.getComplete()) {
             listener.onComplete(reply);
+        } else if (!scope.getContext().liveness().isWorking(servers.get(serverIndex))
+                && servers.stream().anyMatch(scope.getContext().liveness()::isWorking)) {
+            // A server with a hung disk answers polls for ever.
+            recordFailure(JobReply.getDefaultInstance());
         } else {
             if (progress.getRowCount() > storedRowCount) {
                 storedRowCount = progress.getRowCount();

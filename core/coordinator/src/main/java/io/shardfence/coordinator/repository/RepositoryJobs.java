@@ -83,6 +83,7 @@ public final class RepositoryJobs {
     public void close() {
         closed = true;
         runsByJob.values().forEach(run -> run.driver().close());
+        calls.dropQueuedCalls();
     }
 
     private RepositoryJobDriver createDriver(RunningJob job) {

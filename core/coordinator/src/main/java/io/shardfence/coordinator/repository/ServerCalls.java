@@ -57,6 +57,11 @@ final class ServerCalls {
         flushTask.request();
     }
 
+    /** Drops the queued calls at the end of a leadership. Its tasks then keep running for the next leader. */
+    void dropQueuedCalls() {
+        queuesByServer.clear();
+    }
+
     void onReplies(int server, JobReplies replies) {
         for (JobReply reply : replies.getRepliesList()) {
             Call call = callsById.get(reply.getId());

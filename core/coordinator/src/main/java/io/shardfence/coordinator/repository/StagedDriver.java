@@ -1,7 +1,9 @@
 package io.shardfence.coordinator.repository;
 
+import com.google.protobuf.ByteString;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.JobCall;
 import io.shardfence.protocol.wire.JobProgress;
@@ -12,7 +14,10 @@ import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.RepositoryJobState;
 import io.shardfence.protocol.wire.RepositoryTask;
 import io.shardfence.protocol.wire.TaskResult;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -158,7 +163,11 @@ abstract class StagedDriver implements RepositoryJobDriver {
     final void runTask(RepositoryTask.Builder task, Consumer<TaskResult> onSuccess, Consumer<Outcome> onFailure) {
         waitUntil("a live server", () -> !listUsableServers().isEmpty(), () -> {
             List<Integer> servers = listUsableServers();
-            runTask(task, servers, context.env().random().nextInt(servers.size()), onSuccess, onFailure);
+            // Rendezvous hashing, so that a new leader selects the same server although its list may differ.
+            long taskId = computeTaskId(task);
+            int selected = Collections.max(
+                    servers, Comparator.comparingLong(server -> HashCommon.murmurHash3(taskId + server)));
+            runTask(task, servers, servers.indexOf(selected), onSuccess, onFailure);
         });
     }
 
@@ -175,28 +184,41 @@ abstract class StagedDriver implements RepositoryJobDriver {
         long timeoutMs = isCleaningUp
                 ? 0
                 : job.getTimeoutMs() * (job.getRecord().getCommitTimeUs() == 0 ? 1 : TIMEOUTS_AFTER_COMMIT);
-        RemoteWork.startWork(scope, candidates, timeoutMs, createTaskCalls(task), new RemoteWork.Listener() {
-            @Override
-            public void onComplete(JobReply reply) {
-                TaskResult result = reply.getResult();
-                result.getNoticesList().forEach(job::addNotice);
-                if (result.getOutcome().getStatus() == OutcomeStatus.OUTCOME_STATUS_OK) {
-                    onSuccess.accept(result);
-                } else {
-                    onFailure.accept(result.getOutcome());
-                }
-            }
+        RemoteWork.startWork(
+                scope, candidates, timeoutMs, createTaskCalls(task, computeTaskId(task)), new RemoteWork.Listener() {
+                    @Override
+                    public void onComplete(JobReply reply) {
+                        TaskResult result = reply.getResult();
+                        result.getNoticesList().forEach(job::addNotice);
+                        if (result.getOutcome().getStatus() == OutcomeStatus.OUTCOME_STATUS_OK) {
+                            onSuccess.accept(result);
+                        } else {
+                            onFailure.accept(result.getOutcome());
+                        }
+                    }
 
-            @Override
-            public void onFailure(Collection<JobReply> failures, String reason) {
-                onFailure.accept(Outcomes.createRetryable("no server could work on the repository: " + reason));
-            }
-        });
+                    @Override
+                    public void onFailure(Collection<JobReply> failures, String reason) {
+                        onFailure.accept(Outcomes.createRetryable("no server could work on the repository: " + reason));
+                    }
+                });
+    }
+
+    /** Returns the calls of a task that is run anew, even if a server still has the result of an equal one. */
+    final Supplier<JobCall.Builder> createTaskCalls(RepositoryTask.Builder task) {
+        return createTaskCalls(task, context.env().random().nextLong());
+    }
+
+    /** Every leader gives a task the same id, so that it continues a task that takes longer than a leadership. */
+    private long computeTaskId(RepositoryTask.Builder task) {
+        return Positions.hashWholeKey(ByteString.copyFromUtf8(job.getDescription()
+                                .getBeginTimeUs() + " " + job.getDescription().getId())
+                .concat(task.build().toByteString()));
     }
 
     /** Each call has the latest secrets, which a repetition of the command may have renewed. */
-    final Supplier<JobCall.Builder> createTaskCalls(RepositoryTask.Builder task) {
-        task.setId(context.env().random().nextLong());
+    private Supplier<JobCall.Builder> createTaskCalls(RepositoryTask.Builder task, long taskId) {
+        task.setId(taskId);
         return () -> JobCall.newBuilder().setTask(task.setRepository(job.getAccess()));
     }
 

@@ -12,7 +12,7 @@ import java.util.TreeMap;
 
 /** The repository tasks that this server runs for the coordinator's leader, or whose results it still has. */
 public final class ServerTasks {
-    /** A task that nobody polls for this long, as after a failover, is cancelled and forgotten. */
+    /** A task that nobody polls for this long, as when no leader is elected, is cancelled and forgotten. */
     private static final long IDLE_TIMEOUT_MS = 30_000;
 
     private static final int MAX_TASK_COUNT = 1_024;
