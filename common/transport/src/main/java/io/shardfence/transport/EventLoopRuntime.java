@@ -37,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 public final class EventLoopRuntime implements Executor, AutoCloseable {
     private static final long CLOSE_TIMEOUT_MS = 2_000;
 
+    /** Nice 3. All router threads wait for the logic thread, so on busy cores that goes first. */
+    private static final int ROUTER_THREAD_PRIORITY = 2;
+
     private final List<EventLoopGroup> groups = new CopyOnWriteArrayList<>();
     private final EventLoop eventLoop;
     private final EventLoopScheduler scheduler;
@@ -212,7 +215,7 @@ public final class EventLoopRuntime implements Executor, AutoCloseable {
 
     /** Starts another event loop, which ends with this runtime. */
     public RouterEventLoop startRouterThread() {
-        EventLoopGroup group = Sockets.createEventLoopGroup("router-loop", Thread.NORM_PRIORITY);
+        EventLoopGroup group = Sockets.createEventLoopGroup("router-loop", ROUTER_THREAD_PRIORITY);
         groups.add(group);
         EventLoop loop = group.next();
         return new RouterEventLoop(loop, new EventLoopScheduler(loop, onFailure), routerTasks, scheduler);

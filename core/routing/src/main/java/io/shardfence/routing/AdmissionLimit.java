@@ -38,7 +38,7 @@ final class AdmissionLimit {
         firstAttemptCount--;
     }
 
-    /** Divides {@link #MAX_LIMIT} among the clients of one router. */
+    /** Divides {@link #MIN_LIMIT} and {@link #MAX_LIMIT} among the clients of one router. */
     void setClientCount(IntSupplier count) {
         clientCount = count;
     }
@@ -59,9 +59,9 @@ final class AdmissionLimit {
 
     /** Below its equal share a caller is always admitted, so that no other caller starves it. */
     boolean admitsOperation(int callerOperationCount, int callerCount, int pendingCount) {
-        int limit =
-                Math.min(MAX_LIMIT / getClientCount(), Math.max(MIN_LIMIT, Math.max(previousEndedCount, endedCount)));
+        int count = getClientCount();
+        int limit = Math.min(MAX_LIMIT / count, Math.max(MIN_LIMIT / count, Math.max(previousEndedCount, endedCount)));
         return (long) callerOperationCount * callerCount < limit
-                || (firstAttemptCount < limit && pendingCount < 2 * MAX_LIMIT);
+                || (firstAttemptCount < limit && pendingCount < 2 * MAX_LIMIT / count);
     }
 }

@@ -342,7 +342,6 @@ public final class NodeProcess {
                         context.client(),
                         Objects.requireNonNull(context.serverNode()).getRouterLatencies(),
                         Objects.requireNonNull(routerClients),
-                        RespServer.getConfiguredThreadCount(),
                         security == null ? null : security.getAuthenticator()));
         Channel serverChannel = context.bindDispatcher(
                 context.node().respPort(), ListenerSecurity::respSslContext, server::dispatchConnection);

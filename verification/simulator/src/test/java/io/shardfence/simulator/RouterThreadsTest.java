@@ -149,6 +149,24 @@ class RouterThreadsTest {
         assertThat(readRow(externalClient).value()).isEqualTo(NEW_VALUE);
     }
 
+    /** With a whole limit for each thread, three routers filled their servers' queues, and a burst became a retry storm. */
+    @Test
+    void threadsTogetherAdmitNoMoreThanOneClient() {
+        int threadTotal = router.getThreads().stream()
+                .mapToInt(thread -> countAdmittedWrites(thread.client()))
+                .sum();
+
+        assertThat(threadTotal).isPositive().isLessThanOrEqualTo(countAdmittedWrites(cluster.startClient()));
+    }
+
+    private static int countAdmittedWrites(SimulatedClient client) {
+        int count = 0;
+        for (; client.client().admitsOperation(count, 1); count++) {
+            client.client().execute(OPERATION_KIND_SET, KEY, NEW_VALUE, TIMEOUT_MS, result -> {});
+        }
+        return count;
+    }
+
     @Test
     void cursorOfOneThreadIsFoundByAnotherAndByAnotherServer() {
         RowCursor cursor = RowCursor.newBuilder().setPosition(7).setKey(KEY).build();

@@ -99,7 +99,6 @@ public final class RespServer {
      * Call it on the logic thread.
      *
      * @param client the client of the logic thread, and the primary of {@code clients}
-     * @param threadCount the most router threads that it may start, or 0
      * @param authenticator null if clients need neither TLS nor AUTH
      */
     public static RespServer create(
@@ -107,8 +106,8 @@ public final class RespServer {
             ClusterClient client,
             LatencyRecorder latencies,
             ClientGroup clients,
-            int threadCount,
             @Nullable Authenticator authenticator) {
+        int threadCount = getThreadCountLimit();
         RespServer server = new RespServer(
                 runtime.getEventLoop(),
                 runtime.getMemoryBudget(),
@@ -122,13 +121,13 @@ public final class RespServer {
                 : new RouterThreads(
                         runtime,
                         clients,
-                        threadCount,
+                        RespServer::getThreadCountLimit,
                         (loop, memberClient) -> server.createLoop(loop, Keyspace.create(memberClient, latencies)));
         return server;
     }
 
-    /** Returns the system property {@code shardfence.resp.threadCount}, or else a count that suits the machine. */
-    public static int getConfiguredThreadCount() {
+    /** Returns the system property {@code shardfence.resp.threadCount}, or else a count that suits the cores that the process has now. */
+    private static int getThreadCountLimit() {
         int defaultCount = RouterThreads.getDefaultCount(Runtime.getRuntime().availableProcessors());
         return Math.max(0, Integer.getInteger("shardfence.resp.threadCount", defaultCount));
     }

@@ -10,6 +10,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Starts router threads as connections need them, and chooses one for each connection. Only the logic thread uses it. See
@@ -21,7 +23,7 @@ final class RouterThreads {
 
     private final EventLoopRuntime runtime;
     private final ClientGroup clients;
-    private final int maxCount;
+    private final IntSupplier countLimit;
     private final BiFunction<EventLoop, ClusterClient, RouterLoop> loopFactory;
     private final List<Router> routers = new ArrayList<>();
 
@@ -30,11 +32,11 @@ final class RouterThreads {
     RouterThreads(
             EventLoopRuntime runtime,
             ClientGroup clients,
-            int maxCount,
+            IntSupplier countLimit,
             BiFunction<EventLoop, ClusterClient, RouterLoop> loopFactory) {
         this.runtime = runtime;
         this.clients = clients;
-        this.maxCount = maxCount;
+        this.countLimit = countLimit;
         this.loopFactory = loopFactory;
     }
 
@@ -51,11 +53,20 @@ final class RouterThreads {
         return List.copyOf(routers);
     }
 
-    /** Returns the first of those with the fewest connections. It starts a thread only if each has one. */
+    /**
+     * Returns the first of those with the fewest connections, or null if the limit is 0. It starts a thread only if each has one. The
+     * limit may fall, because a process can lose cores while it runs.
+     */
+    @Nullable
     Router chooseRouter() {
+        int maxCount = countLimit.getAsInt();
+        if (maxCount == 0) {
+            return null;
+        }
         return routers.stream()
+                .limit(maxCount)
                 .min(Comparator.comparingInt(router -> router.connectionCount().get()))
-                .filter(router -> router.connectionCount().get() == 0 || routers.size() == maxCount)
+                .filter(router -> router.connectionCount().get() == 0 || routers.size() >= maxCount)
                 .orElseGet(this::startRouter);
     }
 
