@@ -167,6 +167,7 @@ final class ShardReplica implements StateMachine {
         ShardEntry entry = prepared.getEntry();
         Proposals.Listener listener = proposal != null ? proposal.listener() : Proposals.Listener.NONE;
         if (!entry.hasWrites()) {
+            state.countOtherEntry();
             readPermits.revokePermits();
         }
         appliedIndex = index;

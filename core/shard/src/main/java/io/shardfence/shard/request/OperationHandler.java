@@ -375,16 +375,24 @@ public final class OperationHandler {
     }
 
     private void readTransaction(PendingOperation pending) {
+        long term = replica.getTerm();
         RowAddress row = locateRow(pending);
-        if (checkRead(pending, row, replica.getTerm())) {
-            ReadTransaction.readRows(
+        if (!checkRead(pending, row, term)) {
+            return;
+        }
+        ReadTransaction read = new ReadTransaction(
                     state,
                     server.replies().getReadScheduler(),
                     storeReads,
                     pending.operation(),
-                    row,
                     result -> sendResult(pending, createResult(result.getCode()).mergeFrom(result)));
-        }
+        read.readEachRow(row, () -> {
+            // A split during the first read has changed the chunk's index.
+            RowAddress currentRow = row.relocate(state.getSpace());
+            if (checkRead(pending, currentRow, term)) {
+                read.readSnapshot(currentRow);
+            }
+        });
     }
 
     private void readRows() {

@@ -1,5 +1,8 @@
 package io.shardfence.shard.request;
 
+import java.util.ArrayList;
+import io.shardfence.protocol.env.KeyValueStore;
+import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.TransactionRun;
 import io.shardfence.protocol.Transactions;
@@ -18,54 +21,104 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** Answers an {@code OPERATION_KIND_READ_TRANSACTION} from one storage snapshot. */
+/**
+ * Answers an {@code OPERATION_KIND_READ_TRANSACTION} with the rows of one instant. Point reads use the row cache and the filters, so they come
+ * first, and a storage snapshot only if the tag has changed meanwhile. See journal/decisions/command-costs.md.
+ *
+ * <p>At each call, the replica must have confirmed its leadership, and serve {@code row}, which is that of the operation's key.
+ */
 final class ReadTransaction {
     /** Above what the store adds to a key and its value. */
     private static final int ROW_OVERHEAD_BYTES = 64;
 
-    private ReadTransaction() {}
+    private final ShardState state;
+    private final ReadScheduler scheduler;
+    private final StoreReads storeReads;
+    private final Operation read;
+    private final Consumer<Result> onResult;
+    private final Transaction transaction;
+    private final List<ByteString> keys;
+    /** A read that ends early therefore has values above the operation's limit. */
+    private final int maxPageBytes;
 
-    /** The replica must have confirmed its leadership, and serve {@code row}, which is that of the operation's key. */
-    static void readRows(
-            ShardState state,
-            ReadScheduler scheduler,
-            StoreReads storeReads,
-            Operation read,
-            RowAddress row,
-            Consumer<Result> onResult) {
-        Transaction transaction = Transactions.decodeTransaction(read);
-        List<ByteString> keys =
-                transaction.getStepsList().stream().map(Step::getKey).distinct().toList();
+    ReadTransaction(ShardState state, ReadScheduler scheduler, StoreReads storeReads, Operation read, Consumer<Result> onResult) {
+        this.state = state;
+        this.scheduler = scheduler;
+        this.storeReads = storeReads;
+        this.read = read;
+        this.onResult = onResult;
+        transaction = Transactions.decodeTransaction(read);
+        keys = transaction.getStepsList().stream().map(Step::getKey).distinct().toList();
         int maxResultBytes = Transactions.getMaxResultBytes(read.getKind());
         int resultLimit =
                 read.getMaxValueBytes() > 0 ? Math.min(read.getMaxValueBytes(), maxResultBytes) : maxResultBytes;
-        // A page that ends early therefore has values above the limit.
-        int maxPageBytes = resultLimit
+        maxPageBytes = resultLimit
                 + keys.stream().mapToInt(key -> key.size() + ROW_OVERHEAD_BYTES).sum();
+    }
+
+    /** Runs {@code fallback} instead of answering if the tag changes during the read, or a row is damaged or beyond the limit. */
+    void readEachRow(RowAddress row, Runnable fallback) {
+        List<RowAddress> addresses = keys.stream().map(row::withKey).toList();
+        long changeCount = state.getChangeCount(row.position());
+        boolean mayLackRows = state.servesLoadedRows(read.getRestoreToken());
+        scheduler.beginStoreRead();
+        Consumer<List<byte @Nullable []>> onValues = values -> {
+            RowPage page = state.getChangeCount(row.position()) == changeCount ? decodeRows(addresses, values) : null;
+            if (page == null) {
+                scheduler.endStoreRead(0);
+                fallback.run();
+            } else {
+                finishRead(createAnswer(page, mayLackRows));
+            }
+        };
+        state.readRows(addresses, maxPageBytes, storeReads.trackRead(onValues, () -> finishRead(createResult(ResultCode.RESULT_CODE_NOT_LEADER).build())));
+    }
+
+    void readSnapshot(RowAddress row) {
         boolean mayLackRows = state.servesLoadedRows(read.getRestoreToken());
         RowSnapshot snapshot = state.openSnapshot(state.getOwnership().getOwnedExtents(row.chunk(), row.chunk() + 1));
         scheduler.beginStoreRead();
         Consumer<Result> finish = result -> {
             snapshot.close();
-            scheduler.endStoreRead(result.getValue().size());
-            scheduler.recordReadBytes(result.getValue().size() + keys.size() * ROW_OVERHEAD_BYTES);
-            onResult.accept(result);
+            finishRead(result);
         };
-        Consumer<RowPage> onPage = page -> finish.accept(
-                mayLackRows && page.next() == null && page.rows().size() < keys.size()
-                        ? createResult(ResultCode.RESULT_CODE_RESTORE_FENCE).build()
-                        : runSteps(read, transaction, page));
         snapshot.readKeys(
                 row.position(),
                 keys,
                 maxPageBytes,
                 storeReads.trackRead(
-                        onPage,
-                        () -> finish.accept(
-                                createResult(ResultCode.RESULT_CODE_NOT_LEADER).build())));
+                        page -> finish.accept(createAnswer(page, mayLackRows)),
+                        () -> finish.accept(createResult(ResultCode.RESULT_CODE_NOT_LEADER).build())));
     }
 
-    private static Result runSteps(Operation read, Transaction transaction, RowPage page) {
+    private @Nullable RowPage decodeRows(List<RowAddress> addresses, List<byte @Nullable []> values) {
+        List<Row> rows = new ArrayList<>(addresses.size());
+        for (int index = 0; index < addresses.size(); index++) {
+            byte[] value = values.get(index);
+            if (value != null) {
+                Row decoded = KeyValueStore.isOmitted(value) ? null : state.getRowFormat().decodeRow(addresses.get(index), value);
+                if (decoded == null) {
+                    return null;
+                }
+                rows.add(decoded);
+            }
+        }
+        return new RowPage(rows, null);
+    }
+
+    private Result createAnswer(RowPage page, boolean mayLackRows) {
+        return mayLackRows && page.next() == null && page.rows().size() < keys.size()
+                ? createResult(ResultCode.RESULT_CODE_RESTORE_FENCE).build()
+                : runSteps(page);
+    }
+
+    private void finishRead(Result result) {
+        scheduler.endStoreRead(result.getValue().size());
+        scheduler.recordReadBytes(result.getValue().size() + keys.size() * ROW_OVERHEAD_BYTES);
+        onResult.accept(result);
+    }
+
+    private Result runSteps(RowPage page) {
         Map<ByteString, Row> rows = new LinkedHashMap<>();
         page.rows().forEach(row -> rows.put(row.getKey(), row));
         TransactionRun run = new TransactionRun(transaction, rows::get);

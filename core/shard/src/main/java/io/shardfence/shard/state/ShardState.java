@@ -62,6 +62,7 @@ public final class ShardState {
     private Consumer<String> damageListener = cause -> {};
     private boolean checkpointChanged;
     private long savedEvictionBound;
+    private long otherEntryCount;
 
     public ShardState(int shard, KeyValueStore store, ShardRules rules, Environment env) {
         this.shard = shard;
@@ -294,6 +295,16 @@ public final class ShardState {
                         .toList(),
                 maxBytes,
                 onValues);
+    }
+
+    /** Call it before applying an entry that is no batch of writes, since that may change owners, or replace rows in bulk. */
+    public void countOtherEntry() {
+        otherEntryCount++;
+    }
+
+    /** Returns a number that stays the same for as long as the rows at {@code position}, and their owner, do. */
+    public long getChangeCount(long position) {
+        return otherEntryCount + rows.getWriteCount(position);
     }
 
     public CachedRowReader createCachedRowReader() {
