@@ -42,6 +42,16 @@
     </dependency>
   </dependencies>
   <build>
+    <resources>
+      <resource>
+        <directory>../../cli/src/main/dist/share/licenses</directory>
+        <targetPath>META-INF/licenses</targetPath>
+        <includes>
+          <include>Apache-2.0.txt</include>
+          <include>netty.txt</include>
+        </includes>
+      </resource>
+    </resources>
     <plugins>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
@@ -84,6 +94,7 @@
                 <filter>
                   <artifact>io.shardfence:*</artifact>
                   <includes>
+                    <include>META-INF/licenses/**</include>
                     <include>io/**</include>
                   </includes>
                 </filter>

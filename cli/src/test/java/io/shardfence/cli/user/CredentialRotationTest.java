@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -55,7 +56,7 @@ class CredentialRotationTest {
         try (ShardfenceClient client = logins.connectJava(oldPassword);
                 Jedis oldConnection = logins.connectResp("server-1", "ingest", oldPassword);
                 Jedis connection = logins.connectResp("server-2", "ingest", oldPassword)) {
-            try (Counter counter = new Counter(client, KEY)) {
+            try (Counter counter = new Counter(() -> client.increment(KEY, 1).join())) {
                 String password = cluster.runJson(0, "user", "rotate", "ingest", "--grace", "8s")
                         .get("password")
                         .asText();
@@ -77,6 +78,30 @@ class CredentialRotationTest {
     }
 
     @Test
+    void clientsFollowThePasswordFile() throws Exception {
+        logins.savePassword(logins.addUser("ada", "admin"));
+        try (ShardfenceClient client = ShardfenceClient.connect(logins.file(), Logins.TIMEOUT);
+                AdminClient admin = AdminClient.connect(logins.file());
+                Counter counter = new Counter(() -> client.increment(KEY, 1).join())) {
+            String oldPassword =
+                    logins.file().getCredentials().findUserPassword().orElseThrow();
+            logins.savePassword(cluster.runJson(0, "user", "rotate", "ada", "--grace", "8s")
+                    .get("password")
+                    .asText());
+            for (NodeEntry node : logins.file().nodes()) {
+                waitUntil(
+                        "the grace ends on " + node.name(),
+                        () -> logins.sendHttp(node.name(), "/v1/node", oldPassword, "")
+                                        .status()
+                                == 401);
+            }
+
+            counter.awaitProgress();
+            assertThat(admin.getStatus().getShardCount()).isEqualTo(3);
+        }
+    }
+
+    @Test
     void certificatesAndTheCaRotateWithoutAFailedRequest() throws Exception {
         String directory = cluster.getDirectory().toString();
         Path caPath = logins.file().getCredentials().getFile(Credentials.CA_CERTIFICATE);
@@ -88,8 +113,12 @@ class CredentialRotationTest {
                 ShardfenceClient formerClient = ShardfenceClient.connect(formerFile, Duration.ofSeconds(5));
                 AdminClient admin = AdminClient.connect(logins.file());
                 Jedis connection = logins.connectResp("server-1", "ingest", password);
-                Counter first = new Counter(certificateClient, KEY);
-                Counter second = new Counter(passwordClient, "second".getBytes(UTF_8))) {
+                Counter first =
+                        new Counter(() -> certificateClient.increment(KEY, 1).join());
+                Counter second = new Counter(() ->
+                        passwordClient.increment("second".getBytes(UTF_8), 1).join());
+                Jedis respWriter = logins.connectResp("server-3", "ingest", password);
+                Counter third = new Counter(() -> respWriter.incr("third"))) {
             waitUntil(
                     "the former client reads",
                     () -> formerClient
@@ -111,6 +140,7 @@ class CredentialRotationTest {
                         .containsOnly(step.equals("--remove-old-ca") ? "1" : "2");
                 first.awaitProgress();
                 second.awaitProgress();
+                third.awaitProgress();
                 assertThat(connection.exists(KEY)).isTrue();
                 assertThat(acceptsPassword("server-2", "ingest", password)).isTrue();
                 assertThat(admin.getStatus().getShardCount()).isEqualTo(3);
@@ -164,11 +194,19 @@ class CredentialRotationTest {
         cluster.runJson(0, "backup", "schedule", "--repository", repository, "--every", "1d");
         // It waits until the servers have a later topology than that of the schedule.
         logins.addUser("carol", "reader");
+        String missedPassword = logins.addUser("dave", "reader");
+        cluster.killNode("server-2");
+        assertThat(cluster.runCli("user", "remove", "dave").expectExitCode(0).err())
+                .contains("server-2");
 
         COORDINATORS.forEach(cluster::killNode);
         cluster.killNode("server-1");
         cluster.getLocalCluster().startNode("server-1");
         checkLogins("server-1", password, removedPassword);
+        cluster.getLocalCluster().startNode("server-2");
+        waitUntil(
+                "server-2 learns the removal from its peers",
+                () -> !acceptsPassword("server-2", "dave", missedPassword));
         try (Jedis jedis = logins.connectResp("server-1", "ada", password)) {
             assertThat(jedis.get(KEY)).isEqualTo(KEY);
         }
@@ -233,11 +271,11 @@ class CredentialRotationTest {
         private final CompletableFuture<Void> end;
         private volatile boolean isClosed;
 
-        Counter(ShardfenceClient client, byte[] key) {
+        Counter(LongSupplier increment) {
             end = CompletableFuture.runAsync(
                     () -> {
                         while (!isClosed) {
-                            assertThat(client.increment(key, 1).join()).isEqualTo(count.incrementAndGet());
+                            assertThat(increment.getAsLong()).isEqualTo(count.incrementAndGet());
                         }
                     },
                     task -> new Thread(task).start());

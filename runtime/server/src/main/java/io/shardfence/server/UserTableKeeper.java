@@ -25,8 +25,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Gives a node's {@link Authenticator} the latest user table. A file keeps it for the time after a start in which the node has no current
- * topology: a parked node loads none, and a coordinator applies its log only with a quorum. An empty node asks the servers instead.
- * It runs on the logic thread.
+ * topology: a parked node loads none, and a coordinator applies its log only with a quorum. A node also asks some servers, once after its start
+ * because its disk may be old, and continually while it is empty. It runs on the logic thread.
  */
 final class UserTableKeeper implements Endpoint {
     private static final Logger LOG = LoggerFactory.getLogger(UserTableKeeper.class);
@@ -47,6 +47,7 @@ final class UserTableKeeper implements Endpoint {
 
     private UserTable savedTable = UserTable.getDefaultInstance();
     private boolean hasOwnTopology;
+    private boolean hasServerAnswer;
     private long nextFetchMs = Long.MIN_VALUE;
 
     UserTableKeeper(
@@ -83,7 +84,11 @@ final class UserTableKeeper implements Endpoint {
 
     void onTopology(Topology topology) {
         hasOwnTopology |= topology.getVersion() > 0;
-        if (applyTopology(topology) && !current.getUserTable().equals(savedTable)) {
+        applyTopology(topology);
+    }
+
+    private void saveIfChanged() {
+        if (hasOwnTopology && !current.getUserTable().equals(savedTable)) {
             savedTable = current.getUserTable();
             String text = Json.formatText(current);
             fileExecutor.execute(() -> saveFile(text));
@@ -92,13 +97,12 @@ final class UserTableKeeper implements Endpoint {
 
     @Override
     public void onMessage(int peer, Envelope message) {
-        if (!hasOwnTopology
-                && peer > 0
-                && message.hasAdminReply()
-                && message.getAdminReply().getRequestId() == requestId) {
+        if (peer > 0 && message.hasAdminReply() && message.getAdminReply().getRequestId() == requestId) {
             Topology offered = message.getAdminReply().getTopology();
+            hasServerAnswer |= offered.getVersion() > 0;
             // A later history has higher versions, and a server of its parent may still run.
-            if (offered.getVersion() > current.getVersion()) {
+            if (offered.getVersion() > current.getVersion()
+                    && (!hasOwnTopology || offered.getHistoryId() == current.getHistoryId())) {
                 applyTopology(offered);
             }
         }
@@ -108,11 +112,11 @@ final class UserTableKeeper implements Endpoint {
     public void onDisconnect(int peer) {}
 
     /** A coordinator that replays its log passes through earlier topologies. */
-    private boolean applyTopology(Topology topology) {
+    private void applyTopology(Topology topology) {
         if (topology.getVersion() == 0
                 || (topology.getHistoryId() == current.getHistoryId()
                         && topology.getVersion() < current.getVersion())) {
-            return false;
+            return;
         }
         current = Topology.newBuilder()
                 .setHistoryId(topology.getHistoryId())
@@ -120,12 +124,14 @@ final class UserTableKeeper implements Endpoint {
                 .setUserTable(topology.getUserTable())
                 .build();
         authenticator.setUserTable(current.getUserTable());
-        return true;
+        saveIfChanged();
     }
 
     private void runTick() {
         authenticator.expirePasswords();
-        if (!hasOwnTopology && !servers.isEmpty() && env.scheduler().getNowMs() >= nextFetchMs) {
+        if (!(hasOwnTopology && hasServerAnswer)
+                && !servers.isEmpty()
+                && env.scheduler().getNowMs() >= nextFetchMs) {
             nextFetchMs = env.scheduler().getNowMs() + FETCH_INTERVAL_MS;
             AdminRequest.Builder request =
                     AdminRequest.newBuilder().setRequestId(requestId).setTopology(TopologyQuery.getDefaultInstance());

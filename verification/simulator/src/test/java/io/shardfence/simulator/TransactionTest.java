@@ -246,21 +246,32 @@ class TransactionTest {
 
     @Test
     void readOfATagIsOneInstantBesideWritesOfIt() {
-        List<ByteString> keys = IntStream.range(0, 8).mapToObj(index -> SIBLING.concat(encodeText(String.valueOf(index)))).toList();
-        TagTransaction read = new TagTransaction(keys.stream().map(key -> Steps.createStep(OperationKind.OPERATION_KIND_GET, key)).toList());
+        List<ByteString> keys = IntStream.range(0, 8)
+                .mapToObj(index -> SIBLING.concat(encodeText(String.valueOf(index))))
+                .toList();
+        TagTransaction read = new TagTransaction(keys.stream()
+                .map(key -> Steps.createStep(OperationKind.OPERATION_KIND_GET, key))
+                .toList());
         List<DataResult> results = new ArrayList<>();
 
         for (int round = 0; round < 1_000; round++) {
             ByteString value = encodeText("value" + round);
-            TagTransaction write = new TagTransaction(keys.stream().map(key -> Steps.beginStep(OPERATION_KIND_SET, key, value).build()).toList());
-            otherRouter.client().execute(write.getKind(), write.getFirstKey(), write.encodeValue(), TIMEOUT_MS, result -> {});
+            TagTransaction write = new TagTransaction(keys.stream()
+                    .map(key -> Steps.beginStep(OPERATION_KIND_SET, key, value).build())
+                    .toList());
+            otherRouter
+                    .client()
+                    .execute(write.getKind(), write.getFirstKey(), write.encodeValue(), TIMEOUT_MS, result -> {});
             router.client().execute(read.getKind(), read.getFirstKey(), read.encodeValue(), TIMEOUT_MS, results::add);
             simulation.getScheduler().runFor(2);
         }
         simulation.waitUntil("every read ends", () -> results.size() == 1_000);
 
         List<List<ByteString>> distinctValues = results.stream()
-                .map(result -> read.getStepResults(result).stream().map(DataResult::value).distinct().toList())
+                .map(result -> read.getStepResults(result).stream()
+                        .map(DataResult::value)
+                        .distinct()
+                        .toList())
                 .toList();
         assertThat(distinctValues).allSatisfy(values -> assertThat(values).hasSize(1));
         assertThat(distinctValues.stream().distinct().count()).isGreaterThan(100);

@@ -15,6 +15,7 @@ import java.net.Proxy;
 import java.net.URL;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
+import java.util.Optional;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLSocketFactory;
@@ -27,13 +28,16 @@ final class HttpConnector {
     private final String clusterId;
     private final @Nullable Credentials credentials;
     private volatile @Nullable SSLSocketFactory socketFactory;
-    private final @Nullable String token;
+    /** Whether {@link #token} follows the file user.password. */
+    private final boolean followsPasswordFile;
+
+    private volatile @Nullable String token;
 
     /** {@code leaderId} is 0 if the node named no leader, and {@code historyId} if it named no history. */
     @SuppressWarnings("ArrayRecordComponent")
     record Response(int status, int leaderId, long historyId, byte[] body) {}
 
-    /** No byte of the request has reached a node of this cluster. */
+    /** No node of this cluster has acted on the request. */
     static final class NotSentException extends IOException {
         private static final long serialVersionUID = 1;
 
@@ -48,11 +52,15 @@ final class HttpConnector {
         socketFactory = credentials == null
                 ? null
                 : credentials.createClientSslContext().getSocketFactory();
+        followsPasswordFile = credentials != null
+                && password == null
+                && Credentials.findProcessPassword().isEmpty();
         token = credentials == null || password != null ? password : readToken(credentials);
     }
 
     Response sendRequest(NodeEntry node, HttpCall call, boolean isIdempotent, int timeoutMs) throws IOException {
-        HttpURLConnection connection = openConnection(node, call.target());
+        String sentToken = token;
+        HttpURLConnection connection = openConnection(node, call.target(), sentToken);
         connection.setConnectTimeout(timeoutMs);
         connection.setReadTimeout(timeoutMs);
         connection.setRequestMethod(call.method());
@@ -76,6 +84,8 @@ final class HttpConnector {
             byte[] body = input == null ? new byte[0] : input.readAllBytes();
             if (status == HTTP_MISDIRECTED_REQUEST) {
                 throw new NotSentException("the port belongs to a node of another cluster");
+            } else if (status == HttpURLConnection.HTTP_UNAUTHORIZED && reloadPassword(sentToken)) {
+                throw new NotSentException("the node has refused the earlier content of " + Credentials.USER_PASSWORD);
             }
             return new Response(
                     status, connection.getHeaderFieldInt(HttpApi.LEADER_HEADER, 0), readHistoryId(connection), body);
@@ -103,6 +113,18 @@ final class HttpConnector {
         }
     }
 
+    /** Returns whether user.password now has another password than {@code refusedToken}. */
+    private boolean reloadPassword(@Nullable String refusedToken) {
+        try {
+            Optional<String> next =
+                    followsPasswordFile ? Objects.requireNonNull(credentials).findUserPassword() : Optional.empty();
+            next.ifPresent(password -> token = password);
+            return next.isPresent() && !next.get().equals(refusedToken);
+        } catch (ConfigException e) {
+            return false;
+        }
+    }
+
     /** The node's certificate may be from a CA that was added after this client had read ca.crt. */
     private void reloadAuthorities() throws NotSentException {
         try {
@@ -113,7 +135,8 @@ final class HttpConnector {
         }
     }
 
-    private HttpURLConnection openConnection(NodeEntry node, String target) throws IOException {
+    private HttpURLConnection openConnection(NodeEntry node, String target, @Nullable String sentToken)
+            throws IOException {
         URL url = new URL(
                 (socketFactory == null ? "http://" : "https://") + node.formatAddress(node.httpPort()) + target);
         HttpURLConnection connection = (HttpURLConnection) url.openConnection(Proxy.NO_PROXY);
@@ -121,7 +144,7 @@ final class HttpConnector {
         connection.setRequestProperty(HttpApi.CLUSTER_HEADER, clusterId);
         if (socketFactory != null) {
             ((HttpsURLConnection) connection).setSSLSocketFactory(socketFactory);
-            connection.setRequestProperty("Authorization", "Bearer " + token);
+            connection.setRequestProperty("Authorization", "Bearer " + sentToken);
         }
         return connection;
     }

@@ -381,11 +381,11 @@ public final class OperationHandler {
             return;
         }
         ReadTransaction read = new ReadTransaction(
-                    state,
-                    server.replies().getReadScheduler(),
-                    storeReads,
-                    pending.operation(),
-                    result -> sendResult(pending, createResult(result.getCode()).mergeFrom(result)));
+                state,
+                server.replies().getReadScheduler(),
+                storeReads,
+                pending.operation(),
+                result -> sendResult(pending, createResult(result.getCode()).mergeFrom(result)));
         read.readEachRow(row, () -> {
             // A split during the first read has changed the chunk's index.
             RowAddress currentRow = row.relocate(state.getSpace());

@@ -1,11 +1,9 @@
 package io.shardfence.shard.request;
 
-import java.util.ArrayList;
-import io.shardfence.protocol.env.KeyValueStore;
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.TransactionRun;
 import io.shardfence.protocol.Transactions;
+import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.Result;
 import io.shardfence.protocol.wire.ResultCode;
@@ -16,10 +14,12 @@ import io.shardfence.shard.state.RowAddress;
 import io.shardfence.shard.state.RowPage;
 import io.shardfence.shard.state.RowSnapshot;
 import io.shardfence.shard.state.ShardState;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers an {@code OPERATION_KIND_READ_TRANSACTION} with the rows of one instant. Point reads use the row cache and the filters, so they come
@@ -41,7 +41,12 @@ final class ReadTransaction {
     /** A read that ends early therefore has values above the operation's limit. */
     private final int maxPageBytes;
 
-    ReadTransaction(ShardState state, ReadScheduler scheduler, StoreReads storeReads, Operation read, Consumer<Result> onResult) {
+    ReadTransaction(
+            ShardState state,
+            ReadScheduler scheduler,
+            StoreReads storeReads,
+            Operation read,
+            Consumer<Result> onResult) {
         this.state = state;
         this.scheduler = scheduler;
         this.storeReads = storeReads;
@@ -71,7 +76,13 @@ final class ReadTransaction {
                 finishRead(createAnswer(page, mayLackRows));
             }
         };
-        state.readRows(addresses, maxPageBytes, storeReads.trackRead(onValues, () -> finishRead(createResult(ResultCode.RESULT_CODE_NOT_LEADER).build())));
+        state.readRows(
+                addresses,
+                maxPageBytes,
+                storeReads.trackRead(
+                        onValues,
+                        () -> finishRead(
+                                createResult(ResultCode.RESULT_CODE_NOT_LEADER).build())));
     }
 
     void readSnapshot(RowAddress row) {
@@ -88,7 +99,8 @@ final class ReadTransaction {
                 maxPageBytes,
                 storeReads.trackRead(
                         page -> finish.accept(createAnswer(page, mayLackRows)),
-                        () -> finish.accept(createResult(ResultCode.RESULT_CODE_NOT_LEADER).build())));
+                        () -> finish.accept(
+                                createResult(ResultCode.RESULT_CODE_NOT_LEADER).build())));
     }
 
     private @Nullable RowPage decodeRows(List<RowAddress> addresses, List<byte @Nullable []> values) {
@@ -96,7 +108,9 @@ final class ReadTransaction {
         for (int index = 0; index < addresses.size(); index++) {
             byte[] value = values.get(index);
             if (value != null) {
-                Row decoded = KeyValueStore.isOmitted(value) ? null : state.getRowFormat().decodeRow(addresses.get(index), value);
+                Row decoded = KeyValueStore.isOmitted(value)
+                        ? null
+                        : state.getRowFormat().decodeRow(addresses.get(index), value);
                 if (decoded == null) {
                     return null;
                 }

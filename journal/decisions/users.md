@@ -1,0 +1,61 @@
+# Users and the rotation of credentials
+
+## Problem
+
+In a trial of 0.6.2, a former employee's `client.key` still read and overwrote rows after every documented rotation. A rolling change of the RESP password failed 1,000
+requests. A second certificate in `ca.crt` was ignored, so a new CA needed a full outage. The audit log recorded any `caller` that a request claimed.
+
+## Where the users are
+
+| Option | Result |
+|---|---|
+| Ask the coordinators at each login | No login without their quorum |
+| A file on each node | No change is atomic or audited, and 400 copies drift. |
+| A table with its own messages and versions | It would repeat the topology's delivery, storage, rollback guard and recovery. |
+| **A field of the topology** | Chosen. A delta omits the table unless it has changed. |
+
+The backup schedule is in the topology for the same reason: `recover --coordinators` already takes that from the servers. Each change of users is a placement decision.
+Otherwise coordinators that had lost a removal could publish a higher version, and bring the user back unnoticed. The price is that a change during volume snapshots spoils them.
+
+The first design had only the topology, and left three gaps:
+
+- A parked node loads no topology, and a coordinator applies its log only with a quorum. Both would have accepted a retired token, and refused the only admin, exactly when
+  `restore --volumes` or `recover` is needed. So each node keeps the table in the file `users`.
+- Empty coordinators know no admin. So an empty node asks the servers.
+- A node that was down during a removal kept the user for as long as the coordinators were down too. So every node asks once after its start.
+
+## Passwords
+
+The product generates 256 random bits, and stores their SHA-256. A slow hash would add nothing, and would let failed logins occupy an event loop. The hash
+also identifies the user, which a bearer token needs. The CLI generates the password, because a hedged command reaches several nodes with one id. A second call with
+that id has another password, so it is an `id_conflict`: an OK would print a password that does not work. The topology shows the hashes to every user of the peer
+port, which is harmless only because they cannot be guessed.
+
+A certificate for each user would have needed a revocation list, and stock Redis clients would still need passwords. Instead the peer port's client certificate is optional, and
+the hello may carry a password. The shared files are users with fixed names, so their retirement is a removal.
+
+A connection keeps a reference to its password's `Principal`. A request costs one volatile read, and a revocation closes the connections. The end of a grace closes them too,
+unlike in Valkey: otherwise a leaked password would last as long as its connection. HTTP connections stay open, since each request is checked, and a caller who removes itself
+must get the reply.
+
+The HTTP backup routes ran the CLI with the node's `operator.token` and `client.key`, and would have ended with their retirement. They now pass on the caller's token.
+
+## The audit log
+
+The caller begins with the authenticated name, so holds, restores and recoveries needed no new field. `operator.token/root@host` keeps the claimed account, because
+scripts that share the token are told apart by it.
+
+A wrong guess: imports are jobs, so they would be in the log already. The first test showed that a small import writes rows directly. `import`, `export`, `snapshot` and a local `prune` now
+record themselves. That record is best effort, and an operator's own program can read rows without it.
+
+Failed logins are limited to 30 records and then one every 30 minutes for each node. The worst case at 400 nodes is 19,200 records of about 1 kB a day.
+
+## Certificates
+
+A reload first runs a handshake of the new files with themselves, because Netty accepts a key that does not fit its certificate until the first connection. Open peer connections are
+checked against the new `ca.crt`, so that the removal of a CA also ends the connections of a leaked `node.key`.
+
+## Checks
+
+`CredentialRotationTest` rotates passwords, certificates and the CA beside counters that must advance by exactly 1. Ten or eleven variants each of `user.password`, `ca.crt` and `node.key`, with a BOM, CRLF and the like,
+gave the same result, except that an empty file, and a key with trailing spaces on its lines, are refused by name.
