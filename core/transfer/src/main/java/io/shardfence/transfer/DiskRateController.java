@@ -24,6 +24,12 @@ final class DiskRateController {
     /** The rate doubles within this time after a cut: slowly at first, where the limit was, and then ever faster. */
     private static final double DOUBLING_TIME_MS = 20_000;
 
+    /**
+     * The doubling takes at most this many times as long as the work had run before the cut. Work that has just begun has not shown what
+     * the disk can do, and a cut would keep it from showing that.
+     */
+    private static final int MAX_DOUBLING_TIME_RATIO = 4;
+
     /** Delay at a lower throughput has another cause. */
     private static final double MIN_BYTES_PER_SECOND = 16 << 20;
 
@@ -39,6 +45,8 @@ final class DiskRateController {
     private int delayedIntervalCount;
     private double cutBytesPerSecond = Double.POSITIVE_INFINITY;
     private long cutTimeMs;
+    private double doublingTimeMs = DOUBLING_TIME_MS;
+    private long lastIdleMs;
     private long cutCount;
 
     private record Sample(long timeMs, long byteCount) {}
@@ -46,6 +54,7 @@ final class DiskRateController {
     DiskRateController(Scheduler clock) {
         this.clock = clock;
         bucket = new TokenBucket(clock);
+        lastIdleMs = clock.getNowMs();
         history.add(new Sample(clock.getNowMs(), 0));
     }
 
@@ -67,6 +76,9 @@ final class DiskRateController {
     void adjustRate(long budgetUs, long schedulingDelayUs) {
         long nowMs = clock.getNowMs();
         history.add(new Sample(nowMs, bucket.getChargedByteCount()));
+        if (!isActive()) {
+            lastIdleMs = nowMs;
+        }
         // The operations behind a stall wait for half of it on average.
         boolean isDelayed = (takeLongestDelayUs(nowMs) - schedulingDelayUs) / 2 > budgetUs;
         delayedIntervalCount = isDelayed ? delayedIntervalCount + 1 : 0;
@@ -77,7 +89,7 @@ final class DiskRateController {
         if (delayedIntervalCount >= SATURATED_INTERVAL_COUNT) {
             cutRate(CUT_FACTOR * estimateCapacity(), nowMs);
         }
-        double growth = Math.pow(2, Math.pow((nowMs - cutTimeMs) / DOUBLING_TIME_MS, 2));
+        double growth = Math.pow(2, Math.pow((nowMs - cutTimeMs) / doublingTimeMs, 2));
         bucket.setRate(budgetUs == Pacer.UNLIMITED_BUDGET_US ? Double.POSITIVE_INFINITY : cutBytesPerSecond * growth);
     }
 
@@ -100,6 +112,8 @@ final class DiskRateController {
         if (bytesPerSecond >= MIN_BYTES_PER_SECOND) {
             cutBytesPerSecond = bytesPerSecond;
             cutTimeMs = nowMs;
+            doublingTimeMs =
+                    Math.min(DOUBLING_TIME_MS, (double) MAX_DOUBLING_TIME_RATIO * Math.max(1, nowMs - lastIdleMs));
             cutCount++;
         }
     }

@@ -58,6 +58,17 @@ class DiskControllerTest {
     }
 
     @Test
+    void cutInTheFirstSecondOfTheWorkIsSoonUndone() {
+        scheduler.runFor(500);
+        assertThat(pacer.getDiskCutCount()).isPositive();
+        sliceBytes = Long.MAX_VALUE;
+
+        scheduler.runFor(4_000);
+
+        assertThat(pacer.disk.writes.bucket.getRate()).isGreaterThan(500.0 * (1 << 20));
+    }
+
+    @Test
     void stallsThatBulkWorkDoesNotCauseCostNothing() {
         sliceBytes = Long.MAX_VALUE;
         SplittableRandom random = new SplittableRandom(1);
