@@ -30,6 +30,11 @@
     </dependency>
     <dependency>
       <groupId>io.shardfence</groupId>
+      <artifactId>shardfence-fakes</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.shardfence</groupId>
       <artifactId>shardfence-simulator</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -46,8 +46,9 @@ An earlier series gave medians of 26 against 41 ms, and 56 against 136 ms. A fir
 **So the warm-up halved the time of a process's first stop and first failover.** The guess had been 10 ms. A new leader initializes about 340 classes, over a third of them lambdas, and runs its code in the interpreter. Loading the classes
 in advance gained nothing that exceeds the noise, and was dropped.
 
-The warm-up was deleted all the same. It costs each coordinator 2 CPU-seconds at its start, keeps test code in the production process, and gains tens of milliseconds once in a process's life, against a promise of 30 s.
-A benchmark that kills every leader meets cold code each time, so its time to safe will show this. To get the warm-up back, revert the commit "Delete the coordinator's warm-up on a simulated cluster".
+The warm-up was first deleted all the same, in the commit "Delete the coordinator's warm-up on a simulated cluster", because it costs each coordinator 2 CPU-seconds and gains tens of milliseconds once in a process's life.
+That was the wrong trade: time to safe under `kill -9` is the main figure of the product, and each killed leader's successor may run cold code. So the same warm-up is back, but in `cli`, which already depends on the verification modules. `NodeProcess` takes it
+as a `Runnable`, and the build forbids any dependency of `runtime` on `verification`. The fakes thus still run in a coordinator's process.
 
 ## What was not unified
 

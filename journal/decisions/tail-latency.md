@@ -37,7 +37,7 @@ which it can read a command.
 
 - **`CoordinatorWarmUp`** runs crashes, stops and aborts on a simulated cluster, through the real HTTP pipeline, on a background thread for
   1.2 s. From the close to leading, the median fell from 17-23 to 9-12 ms. It replaces `TakeoverWarmUp`, which covered neither elections nor
-  commands, and was 161 of the coordinators' 926 stall samples. The price was that `server` depended on `fakes`, and it was [deleted](package-layers.md#the-coordinators-warm-up) for 0.7.0.
+  commands, and was 161 of the coordinators' 926 stall samples. It needs `fakes`, so it [lives in `cli`](package-layers.md#the-coordinators-warm-up).
 - **32 lists a turn**, those with commits first, cut the new leader's first turn from 8-19 to 3-5 ms.
 - **A coordinator gives an HTTP command to its own replica first.** Its client used to try the leader that it remembered. Not measured alone.
 - **Huge pages** shorten the exit, because Linux frees pages before it closes sockets. Alone, from SIGKILL to the close: 25 and 48 ms (the second

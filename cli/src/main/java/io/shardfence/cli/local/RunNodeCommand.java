@@ -4,6 +4,7 @@ import io.shardfence.backup.job.ServerWorkers;
 import io.shardfence.backup.load.SourceReaders;
 import io.shardfence.cli.support.CliCommand;
 import io.shardfence.cli.support.ClusterOption;
+import io.shardfence.cli.warmup.CoordinatorWarmUp;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.NodeEntry;
 import io.shardfence.server.NodeProcess;
@@ -43,7 +44,8 @@ public abstract class RunNodeCommand extends CliCommand {
                 onFormed,
                 logicExecutor -> new NodeProcess.Workers(
                         new ServerWorkers(file, logicExecutor), new SourceReaders(file, logicExecutor)),
-                ServiceLoader.load(CommandRunner.class).findFirst().orElseThrow());
+                ServiceLoader.load(CommandRunner.class).findFirst().orElseThrow(),
+                CoordinatorWarmUp::startThread);
         throw new IllegalStateException("the node returned instead of ending the process");
     }
 

@@ -69,6 +69,7 @@ public final class NodeProcess {
     private final boolean bootstrap;
     private final Runnable onFormed;
     private final CommandRunner commandRunner;
+    private final Runnable coordinatorWarmUp;
     private final Function<Executor, Workers> workersFactory;
     private final CompletableFuture<EventLoopRuntime> runtimeFuture = new CompletableFuture<>();
 
@@ -90,10 +91,12 @@ public final class NodeProcess {
             boolean bootstrap,
             Runnable onFormed,
             Function<Executor, Workers> workersFactory,
-            CommandRunner commandRunner) {
+            CommandRunner commandRunner,
+            Runnable coordinatorWarmUp) {
         this.workersFactory = workersFactory;
         this.commandRunner = commandRunner;
         this.onFormed = onFormed;
+        this.coordinatorWarmUp = coordinatorWarmUp;
         this.file = file;
         this.node = node;
         // The other founders do not count a leaving node.
@@ -107,6 +110,7 @@ public final class NodeProcess {
      * @param onFormed runs once, on another thread, when a coordinator has applied an entry of the cluster's log
      * @param workersFactory creates a server's workers, given the executor of its logic thread
      * @param commandRunner runs the commands of the HTTP routes that submit jobs
+     * @param coordinatorWarmUp runs when a coordinator has started, and must not block
      * @throws ConfigException if the cluster file or the credentials do not allow the node to start
      */
     public static void run(
@@ -115,9 +119,10 @@ public final class NodeProcess {
             boolean bootstrap,
             Runnable onFormed,
             Function<Executor, Workers> workersFactory,
-            CommandRunner commandRunner) {
-        NodeProcess process =
-                new NodeProcess(file, file.getNode(nodeName), bootstrap, onFormed, workersFactory, commandRunner);
+            CommandRunner commandRunner,
+            Runnable coordinatorWarmUp) {
+        NodeProcess process = new NodeProcess(
+                file, file.getNode(nodeName), bootstrap, onFormed, workersFactory, commandRunner, coordinatorWarmUp);
         process.checkBootstrap();
         PlatformCheck.checkPlatform();
         ListenerSecurity security = ListenerSecurity.load(file, process.node);
@@ -198,6 +203,8 @@ public final class NodeProcess {
         new StartupReserve(directory.getPath()).createFile();
         if (node.role() == NodeEntry.Role.SERVER) {
             ServerWarmUp.startThread();
+        } else {
+            coordinatorWarmUp.run();
         }
         return new CompletableFuture<>();
     }

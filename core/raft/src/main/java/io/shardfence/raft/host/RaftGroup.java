@@ -510,11 +510,12 @@ public final class RaftGroup implements SnapshotGroup, ElectionGroup {
         }
     }
 
+    @Override
     public RaftMessage.Builder createMessage() {
         return RaftMessage.newBuilder().setGroup(id).setTerm(state.term);
     }
 
-    /** Creates a message that may count toward a quorum, and therefore tells which incarnations are obsolete. */
+    @Override
     public RaftMessage.Builder createMessageWithIncarnations() {
         return createMessage().setIncarnations(state.incarnations.toMessage());
     }

@@ -485,7 +485,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     }
 
     private static byte[] checkKey(byte[] key) {
-        if (key.length == 0 || key[0] == PreservedRows.FIRST_RESERVED_KEY[0]) {
+        if (key.length == 0 || key[0] == PreservedRows.RESERVED_KEY_PREFIX) {
             throw new IllegalArgumentException("the empty key and keys that begin with 0xff are reserved");
         }
         return key;

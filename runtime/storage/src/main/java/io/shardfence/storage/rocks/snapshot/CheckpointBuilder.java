@@ -77,7 +77,7 @@ final class CheckpointBuilder {
                     KeyRange.createClosed(StoreRecord.KEY, StoreRecord.KEY).end();
             checkpoint.deleteFilesInRanges(
                     checkpoint.getDefaultColumnFamily(),
-                    List.of(recordEnd, range.start(), range.end(), PreservedRows.FIRST_RESERVED_KEY),
+                    List.of(recordEnd, range.start(), range.end(), PreservedRows.createFirstReservedKey()),
                     false);
             return checkpoint.getLiveFilesMetaData();
         }

@@ -19,8 +19,8 @@ import org.rocksdb.RocksDBException;
  * @param id the sequence number of the first such row, so that no two views have the same, in any run of the process
  */
 public record PreservedRows(long id) {
-    /** The keys from here on belong to the store itself. */
-    public static final byte[] FIRST_RESERVED_KEY = {(byte) 0xff};
+    /** The keys that begin with this byte belong to the store itself. */
+    public static final byte RESERVED_KEY_PREFIX = (byte) 0xff;
 
     private static final int PREFIX_BYTES = 1 + StoreSnapshot.TABLE_PREFIX_BYTES + Long.BYTES;
     private static final byte[] NO_BYTES = {};
@@ -30,7 +30,7 @@ public record PreservedRows(long id) {
 
     /** Returns the keys of all ids up to {@code lastId}. */
     public static KeyRange getRangeThrough(long lastId) {
-        return new KeyRange(FIRST_RESERVED_KEY, encodePrefix(lastId + 1));
+        return new KeyRange(createFirstReservedKey(), encodePrefix(lastId + 1));
     }
 
     public KeyRange getRange() {
@@ -88,8 +88,12 @@ public record PreservedRows(long id) {
     /** All ids share one table prefix. */
     private static byte[] encodePrefix(long id) {
         return ByteBuffer.allocate(PREFIX_BYTES)
-                .put(FIRST_RESERVED_KEY)
+                .put(RESERVED_KEY_PREFIX)
                 .putLong(PREFIX_BYTES - Long.BYTES, id)
                 .array();
+    }
+
+    public static byte[] createFirstReservedKey() {
+        return new byte[] {RESERVED_KEY_PREFIX};
     }
 }

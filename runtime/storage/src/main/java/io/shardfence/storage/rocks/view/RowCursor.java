@@ -15,7 +15,7 @@ import org.rocksdb.Slice;
 
 /** Iterates over the rows of a range of the database, as an overlay changes them. */
 public final class RowCursor implements AutoCloseable {
-    private static final KeyRange USER_KEYS = new KeyRange(new byte[] {0}, PreservedRows.FIRST_RESERVED_KEY);
+    private static final KeyRange USER_KEYS = new KeyRange(new byte[] {0}, PreservedRows.createFirstReservedKey());
 
     private static final int KEY_BUFFER_BYTES = 256;
 

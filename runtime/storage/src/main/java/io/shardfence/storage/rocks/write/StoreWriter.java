@@ -318,7 +318,7 @@ public final class StoreWriter {
 
     /** After a failed manifest write, the next one goes to a new manifest, which lacks the ingestion. Only a flush with a write causes it. */
     private void discardFailedIngestion() throws RocksDBException, IOException {
-        writeBatch(List.of(new Write.Point(0, PreservedRows.FIRST_RESERVED_KEY, null)));
+        writeBatch(List.of(new Write.Point(0, PreservedRows.createFirstReservedKey(), null)));
         flusher.flushAndWait();
         database.ingestionLinks.deleteLinks();
     }
