@@ -46,8 +46,8 @@ public final class PartWriter {
     private final String directory;
     private final BackupPart.Builder part = BackupPart.newBuilder();
 
-    private final ExecutorService writers = Executors.newFixedThreadPool(MAX_PENDING_FILE_COUNT);
-    private final ExecutorService compressors = Executors.newFixedThreadPool(COMPRESSOR_COUNT);
+    private final ExecutorService writers = Executors.newFixedThreadPool(MAX_PENDING_FILE_COUNT, PartWriter::createThread);
+    private final ExecutorService compressors = Executors.newFixedThreadPool(COMPRESSOR_COUNT, PartWriter::createThread);
     private final Queue<PendingFile> pendingFiles = new ArrayDeque<>();
     private final SlabPool slabs = new SlabPool();
     private DataFile file;
@@ -209,6 +209,13 @@ public final class PartWriter {
                 .setUnconfirmed(part.getUnconfirmed())
                 .setRowCount(part.getRowCount())
                 .setStoredByteCount(dataByteCount + reference.getLength());
+    }
+
+    /** Unlike one of the default factory, the thread inherits the low priority of the upload. */
+    private static Thread createThread(Runnable task) {
+        Thread thread = new Thread(task, "shardfence-backup");
+        thread.setDaemon(true);
+        return thread;
     }
 
     private DataFile createDataFile() {
