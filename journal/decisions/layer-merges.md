@@ -36,7 +36,11 @@ Chunks for which an input has all rows get a separate part, without deletes.
 
 ## Checks of files
 
-At 4,000 shards and 18 layers, one check is 144,000 requests. All servers now share it for a command's backup. A schedule would repeat it 288 times a day, so it leaves it to its verifications,
+At 4,000 shards and 18 layers, one check is 144,000 requests. The first version had every server check a share before the cut and after the upload. One silent server then outlasted each leadership of 3 s, and the simulator's backup never ended.
+On 400 machines of one core, one server also read and checked the 4,000 new parts for over 110 s, and began again at each election.
+Now a task takes 32 shards, checks a share of the base, and writes one record, which a repetition finds. A missing base file costs a second cut. Merges and prunes spread their checks too.
+
+A command's backup checks its base. A schedule would repeat it 288 times a day, so it leaves it to its verifications,
 and its prune checks only the successors of the deleted backups and the layers that prove them replaceable. A scheduled backup can so be published on a missing file, as it could on a corrupt one, until the next verification.
 
 ## Delete records

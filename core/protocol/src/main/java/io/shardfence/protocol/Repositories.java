@@ -10,10 +10,17 @@ import io.shardfence.protocol.wire.RepositorySecrets;
 public final class Repositories {
     public static final String ENDPOINT_SEPARATOR = "?endpoint=";
 
+    /** One task makes requests for this many shards. For 4,000, one server would take minutes. */
+    public static final int GROUP_SHARD_COUNT = 32;
+
     /** The limit of a text in a command. */
     private static final int MAX_KNOWN_LOCATION_LENGTH = 1_024;
 
     private Repositories() {}
+
+    public static int countGroups(int shardCount) {
+        return (shardCount + GROUP_SHARD_COUNT - 1) / GROUP_SHARD_COUNT;
+    }
 
     public static RepositoryLocation getLocation(RepositoryAccess access) {
         return RepositoryLocation.newBuilder()

@@ -457,6 +457,25 @@ class RepositoryJobTest {
                 .isEmpty();
     }
 
+    @Test
+    void missingFileOfTheBaseLeadsToAFullBackupAlsoAfterAFailover() {
+        submitBackup("base");
+        awaitEnd("base");
+        repository.loseBaseFile();
+        dropsCall = call -> call.getTask().getPrepareBackup().getFull();
+        submitBackup(JOB);
+        waitForJob(JOB, job -> job.getNoticesList().contains("taking a full backup, because a file is missing"));
+
+        crashCoordinatorLeader();
+        dropsCall = call -> false;
+
+        assertThat(awaitEnd(JOB).getResult().getBackup().getBackup()).isEqualTo("backup-00002");
+        assertThat(repository.listPublishedIds())
+                .isEqualTo(repository.listFullBackupIds())
+                .hasSize(2);
+        simulation.checkHistory();
+    }
+
     private List<Integer> listServers() {
         return cluster.getTopology().getNodesList().stream()
                 .filter(node -> node.getRole() == NodeRole.NODE_ROLE_SERVER)

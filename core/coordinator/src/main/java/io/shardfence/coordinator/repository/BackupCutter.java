@@ -37,12 +37,15 @@ final class BackupCutter {
     private long firstAttemptMs;
     private long holdStartMs;
 
-    BackupCutter(BackupDriver driver, int lostCutCount) {
+    BackupCutter(BackupDriver driver, BackupState previous) {
         this.driver = driver;
         job = driver.job;
         context = driver.context;
         spec = job.getRecord().getCommand().getBackup();
-        state = BackupState.newBuilder().setFull(spec.getFull()).setLostCutCount(lostCutCount);
+        state = BackupState.newBuilder()
+                .setFull(spec.getFull())
+                .setLostCutCount(previous.getLostCutCount())
+                .setLacksBaseFile(previous.getLacksBaseFile());
     }
 
     void start() {
@@ -58,8 +61,9 @@ final class BackupCutter {
 
     /** No other job uses the repository, but a task of an earlier one may still be publishing. So only the log may decide to discard. */
     private void decidePendingBackups(List<String> pendingIds) {
-        PrepareBackup.Builder prepare =
-                PrepareBackup.newBuilder().setFull(spec.getFull()).setScheduled(job.isScheduled());
+        PrepareBackup.Builder prepare = PrepareBackup.newBuilder()
+                .setFull(spec.getFull() || state.getLacksBaseFile())
+                .setScheduled(job.isScheduled());
         for (String id : pendingIds) {
             // A backup of a lost history may have been committed there, and may be all that is left of its rows.
             boolean abandons = hasBegun(id);
@@ -74,26 +78,15 @@ final class BackupCutter {
                     });
         }
         driver.continueWith(() -> driver.runTask(
-                RepositoryTask.newBuilder().setPrepareBackup(prepare.setTimeUs(context.getNowUs())), this::checkBase));
+                RepositoryTask.newBuilder().setPrepareBackup(prepare.setTimeUs(context.getNowUs())),
+                this::beginBackup));
         job.requestAdvance();
     }
 
-    private void checkBase(TaskResult result) {
+    /** Raises the row version, so that the writes after the cut are told from those before it. */
+    private void beginBackup(TaskResult result) {
         prepared = result.getPrepared();
         state.setBackupId(prepared.getBackupId());
-        driver.checkBase(prepared.getBackupId(), prepared.getBaseRowVersion(), this::beginBackup, failure -> {
-            if (failure.getStatus() == OutcomeStatus.OUTCOME_STATUS_REJECTED) {
-                job.addNotice("taking a full backup, because " + failure.getReason());
-                prepared = prepared.toBuilder().clearBaseRowVersion().build();
-                beginBackup();
-            } else {
-                driver.failJob(failure);
-            }
-        });
-    }
-
-    /** Raises the row version, so that the writes after the cut are told from those before it. */
-    private void beginBackup() {
         job.logStep(StagedDriver.createStep(BackupDriver.createState(BackupDriver.CUTTING, state)));
         long[] beginTimeUs = {0};
         driver.logEvent(

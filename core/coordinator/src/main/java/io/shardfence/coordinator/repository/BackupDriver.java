@@ -9,18 +9,17 @@ import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.Repositories;
 import io.shardfence.protocol.wire.BackupEvent;
 import io.shardfence.protocol.wire.BackupState;
-import io.shardfence.protocol.wire.CheckBase;
+import io.shardfence.protocol.wire.CollectParts;
 import io.shardfence.protocol.wire.CoordinatorAction;
 import io.shardfence.protocol.wire.CutAction;
 import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.JobStep;
-import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.RecordBackupCommand;
 import io.shardfence.protocol.wire.RepositoryJobRecord;
 import io.shardfence.protocol.wire.RepositoryJobState;
 import io.shardfence.protocol.wire.RepositoryTask;
-import java.util.ArrayList;
+import io.shardfence.protocol.wire.TaskResult;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -50,18 +49,10 @@ final class BackupDriver extends StagedDriver {
         switch (state.getStage()) {
             case UPLOADING -> {
                 context.hitProbe(CoordinatorProbe.BACKUP_UPLOADING);
-                new BackupUploads(
-                                this,
-                                backup,
-                                () -> checkBase(
-                                        backup.getBackupId(),
-                                        backup.getBaseRowVersion(),
-                                        () -> assembleBackup(backup),
-                                        this::failJob))
-                        .start();
+                new BackupUploads(this, backup, () -> collectParts(backup)).start();
             }
             case PUBLISHING -> publishBackup(backup);
-            default -> releaseCuts(backup.getBackupId(), () -> cutWhenFirst(backup.getLostCutCount()));
+            default -> releaseCuts(backup.getBackupId(), () -> cutWhenFirst(backup));
         }
     }
 
@@ -103,42 +94,6 @@ final class BackupDriver extends StagedDriver {
                                 == OutcomeStatus.OUTCOME_STATUS_OK));
     }
 
-    /**
-     * Has each server check that a share of the files on which the backup builds exists, and runs one of the callbacks. A scheduled backup
-     * leaves that to the schedule's verifications, which take at most a tenth of the time.
-     */
-    void checkBase(String backupId, int baseRowVersion, Runnable onSuccess, Consumer<Outcome> onFailure) {
-        if (baseRowVersion == 0 || job.isScheduled()) {
-            onSuccess.run();
-            return;
-        }
-        waitUntil("a live server", () -> !listUsableServers().isEmpty(), () -> {
-            List<Integer> servers = listUsableServers();
-            CheckBase.Builder item =
-                    CheckBase.newBuilder().setBackupId(backupId).setItemCount(servers.size());
-            List<Outcome> outcomes = new ArrayList<>();
-            Consumer<Outcome> onItemEnd = outcome -> {
-                outcomes.add(outcome);
-                if (outcomes.size() == servers.size()) {
-                    outcomes.stream()
-                            .filter(ended -> ended.getStatus() != OutcomeStatus.OUTCOME_STATUS_OK)
-                            .findFirst()
-                            .ifPresentOrElse(onFailure, onSuccess);
-                }
-            };
-            getScope()
-                    .forEachIndex(
-                            servers.size(),
-                            index -> runTask(
-                                    RepositoryTask.newBuilder().setCheckBase(item.setIndex(index)),
-                                    servers,
-                                    index,
-                                    result -> onItemEnd.accept(result.getOutcome()),
-                                    onItemEnd),
-                            () -> {});
-        });
-    }
-
     void takeNewCut(BackupState lost, String reason) {
         context.hitProbe(CoordinatorProbe.BACKUP_CUT_LOST);
         int lostCutCount = lost.getLostCutCount() + 1;
@@ -148,7 +103,10 @@ final class BackupDriver extends StagedDriver {
             job.addNotice("taking a new cut, because " + reason);
             endStage(createStep(createState(
                     CUTTING,
-                    BackupState.newBuilder().setBackupId(lost.getBackupId()).setLostCutCount(lostCutCount))));
+                    BackupState.newBuilder()
+                            .setBackupId(lost.getBackupId())
+                            .setLostCutCount(lostCutCount)
+                            .setLacksBaseFile(lost.getLacksBaseFile()))));
         }
     }
 
@@ -162,7 +120,7 @@ final class BackupDriver extends StagedDriver {
     }
 
     /** The backups to one repository run in the order of their commands, so a higher id always has a later cut. */
-    private void cutWhenFirst(int lostCutCount) {
+    private void cutWhenFirst(BackupState previous) {
         List<ActiveJob> earlierJobs = context.state().jobs.listRepositoryJobs().stream()
                 .takeWhile(other -> !other.getId().equals(job.getId()))
                 .filter(other -> other.getRepositoryJob().getCommand().hasBackup())
@@ -173,14 +131,41 @@ final class BackupDriver extends StagedDriver {
                 .findFirst();
         if (blocker.isPresent()) {
             job.setWaitReason("job " + blocker.get().getId());
-            continueWith(() -> cutWhenFirst(lostCutCount));
+            continueWith(() -> cutWhenFirst(previous));
         } else {
-            new BackupCutter(this, lostCutCount).start();
+            new BackupCutter(this, previous).start();
         }
     }
 
     private static String getRepositoryId(RepositoryJobRecord record) {
         return record.getCommand().getRepository().getRepositoryId();
+    }
+
+    /** A scheduled backup leaves the files of its base to the schedule's verifications, which take at most a tenth of the time. */
+    private void collectParts(BackupState backup) {
+        CollectParts.Builder request = CollectParts.newBuilder()
+                .setBackupId(backup.getBackupId())
+                .setShardCount(backup.getCutIndexes().size() / Long.BYTES)
+                .setHasBase(backup.getBaseRowVersion() > 0)
+                .setChecksBase(!job.isScheduled());
+        runTasks(
+                Repositories.countGroups(request.getShardCount()),
+                group -> RepositoryTask.newBuilder().setCollectParts(request.setGroup(group)),
+                results -> results.stream()
+                        .map(TaskResult::getBaseDamage)
+                        .filter(damage -> !damage.isEmpty())
+                        .findFirst()
+                        .ifPresentOrElse(damage -> takeFullCut(backup, damage), () -> assembleBackup(backup)));
+    }
+
+    private void takeFullCut(BackupState incremental, String damage) {
+        job.addNotice("taking a full backup, because " + damage);
+        endStage(createStep(createState(
+                CUTTING,
+                BackupState.newBuilder()
+                        .setBackupId(incremental.getBackupId())
+                        .setLostCutCount(incremental.getLostCutCount())
+                        .setLacksBaseFile(true))));
     }
 
     private void assembleBackup(BackupState backup) {

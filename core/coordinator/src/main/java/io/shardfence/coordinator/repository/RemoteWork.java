@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 final class RemoteWork {
     private static final long CALL_TIMEOUT_MS = 1_500;
     private static final long SILENCE_TIMEOUT_MS = 5_000;
+
+    /** For a replica that answers that it cannot upload yet. It is shorter than a leadership, so the next replica gets its turn. */
+    private static final long UNAVAILABLE_TIMEOUT_MS = 1_000;
+
     private static final long MIN_POLL_INTERVAL_MS = 8;
     private static final long MAX_POLL_INTERVAL_MS = 1_024;
     /** Polling delays the end of the work by at most its duration divided by this. */
@@ -81,8 +85,9 @@ final class RemoteWork {
 
     private void onReply(@Nullable JobReply reply) {
         if (reply == null || reply.getCode() == ResultCode.RESULT_CODE_UNAVAILABLE) {
-            if (scope.getContext().liveness().isAlive(servers.get(serverIndex))
-                    && getNowMs() - lastReplyMs < Math.min(SILENCE_TIMEOUT_MS, timeoutMs)) {
+            if (scope.getContext().liveness().isWorking(servers.get(serverIndex))
+                    && getNowMs() - lastReplyMs
+                            < Math.min(reply == null ? SILENCE_TIMEOUT_MS : UNAVAILABLE_TIMEOUT_MS, timeoutMs)) {
                 schedulePoll();
             } else {
                 recordFailure(JobReply.getDefaultInstance());
@@ -107,6 +112,8 @@ final class RemoteWork {
                 storedRowCount = progress.getRowCount();
                 failuresByServer.clear();
             }
+            // The server is no longer silent.
+            failuresByServer.remove(servers.get(serverIndex), JobReply.getDefaultInstance());
             listener.onProgress(progress);
             schedulePoll();
         }

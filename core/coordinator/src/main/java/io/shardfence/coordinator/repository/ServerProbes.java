@@ -19,11 +19,19 @@ import java.util.stream.Collectors;
 
 /** Asks every live server what it sees at a repository's location. The servers that upload may all share the command's mistake. */
 final class ServerProbes {
+    /** Of hundreds of servers some are always slow, so one in this many may fail to answer. The others show what is at the location. */
+    private static final int SERVERS_PER_TOLERATED_FAILURE = 10;
+
+    /** How long the tolerated ones may take after all others have answered. */
+    private static final long GRACE_MS = 3_000;
+
     private final StagedDriver driver;
     private final Consumer<List<String>> onSuccess;
     private final Set<Integer> unansweredServers = new TreeSet<>();
     private final Map<Integer, Failure> failuresByServer = new TreeMap<>();
     private final Set<String> pendingIds = new TreeSet<>();
+    private int toleratedCount;
+    private long startMs;
     private boolean hasBackups;
     private boolean isOpenedAnywhere;
 
@@ -51,20 +59,24 @@ final class ServerProbes {
             }
         }
         List<Integer> servers = List.copyOf(unansweredServers);
+        toleratedCount = servers.size() / SERVERS_PER_TOLERATED_FAILURE;
+        startMs = driver.context.getNowMs();
         driver.job.setWaitReason("the servers to open the repository");
         driver.getScope().forEachIndex(servers.size(), index -> probeServer(servers.get(index)), () -> {});
-        driver.getScope()
-                .scheduleAction(
-                        driver.job.getTimeoutMs(),
-                        () -> List.copyOf(unansweredServers)
-                                .forEach(server -> recordFailure(
-                                        server,
-                                        new Failure(
-                                                WorkProgress.getDefaultInstance(),
-                                                true,
-                                                driver.context.liveness().getNodeName(server)
-                                                        + " did not open the repository within "
-                                                        + driver.job.getTimeoutMs() + " ms"))));
+        driver.getScope().scheduleAction(driver.job.getTimeoutMs(), this::failUnansweredServers);
+    }
+
+    private void failUnansweredServers() {
+        for (int server : List.copyOf(unansweredServers)) {
+            recordFailure(
+                    server,
+                    new Failure(
+                            WorkProgress.getDefaultInstance(),
+                            true,
+                            driver.context.liveness().getNodeName(server) + " did not open the repository within "
+                                    + Math.min(driver.job.getTimeoutMs(), driver.context.getNowMs() - startMs)
+                                    + " ms"));
+        }
     }
 
     private void probeServer(int server) {
@@ -106,19 +118,24 @@ final class ServerProbes {
 
     private void decideIfAnswered() {
         if (!unansweredServers.isEmpty()) {
+            if (unansweredServers.size() + countAnsweredFailures() <= toleratedCount) {
+                driver.getScope().scheduleAction(GRACE_MS, this::failUnansweredServers);
+            }
             return;
         }
+        boolean needsAllViews = !hasBackups && countAnsweredFailures() > toleratedCount;
         String location = driver.job.getDescription().getRepository();
         String refusals = joinReasons(failure -> failure.progress().getRefusesLocation()
                 || (!hasBackups && failure.progress().getLacksRepository()));
-        String unknownViews = joinReasons(failure -> !isOpenedAnywhere || (!hasBackups && failure.isAnswered()));
+        String unknownViews = joinReasons(failure -> !isOpenedAnywhere || (needsAllViews && failure.isAnswered()));
         if (!refusals.isEmpty()) {
             driver.failJob(Outcomes.createRejected("some servers must not use " + location
                     + ", or they and this command see different repositories there, as with a missing mount: "
                     + refusals));
         } else if (!unknownViews.isEmpty()) {
             driver.failJob(Outcomes.createRetryable((isOpenedAnywhere
-                            ? "every live server must open " + location + " before its first backup"
+                            ? (toleratedCount == 0 ? "every live server" : "nine in ten live servers") + " must open "
+                                    + location + " before its first backup"
                             : "no server could open " + location)
                     + "; is a mount missing or hung? " + unknownViews));
         } else {
@@ -131,6 +148,10 @@ final class ServerProbes {
             driver.setServersWithoutAccess(failuresByServer.keySet());
             onSuccess.accept(List.copyOf(pendingIds));
         }
+    }
+
+    private long countAnsweredFailures() {
+        return failuresByServer.values().stream().filter(Failure::isAnswered).count();
     }
 
     private String joinReasons(Predicate<Failure> filter) {

@@ -15,6 +15,7 @@ import io.shardfence.protocol.wire.RepositoryJobState;
 import io.shardfence.protocol.wire.RepositoryTask;
 import io.shardfence.protocol.wire.TaskResult;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -168,6 +170,27 @@ abstract class StagedDriver implements RepositoryJobDriver {
             int selected = Collections.max(
                     servers, Comparator.comparingLong(server -> HashCommon.murmurHash3(taskId + server)));
             runTask(task, servers, servers.indexOf(selected), onSuccess, onFailure);
+        });
+    }
+
+    /** Runs {@code taskCount} tasks on different servers, and passes on their results in any order. The job fails unless all are OK. */
+    final void runTasks(
+            int taskCount, IntFunction<RepositoryTask.Builder> taskFactory, Consumer<List<TaskResult>> onSuccess) {
+        waitUntil("a live server", () -> !listUsableServers().isEmpty(), () -> {
+            List<Integer> servers = listUsableServers();
+            // A new leader selects the same servers, and so continues their tasks.
+            int firstIndex = Math.floorMod(job.getId().hashCode(), servers.size());
+            List<TaskResult> results = new ArrayList<>();
+            Consumer<TaskResult> onResult = result -> {
+                results.add(result);
+                if (results.size() == taskCount) {
+                    onSuccess.accept(results);
+                }
+            };
+            scope.forEachIndex(
+                    taskCount,
+                    index -> runTask(taskFactory.apply(index), servers, firstIndex + index, onResult, this::failJob),
+                    () -> {});
         });
     }
 

@@ -107,7 +107,11 @@ public final class BackupCuts {
         if (query.hasTakeCut()) {
             takeCut(query, respond);
         } else if (query.hasUpload()) {
-            respond.accept(useCut(query, cut -> server.backupWork().pollUpload(cut, query.getUpload())));
+            respond.accept(useCut(
+                    query,
+                    cut -> cut.hasSlowRead() && replica.getVoters().size() > 1
+                            ? createReply(ResultCode.RESULT_CODE_UNAVAILABLE)
+                            : server.backupWork().pollUpload(cut, query.getUpload())));
         } else {
             respond.accept(
                     switch (query.getAction()) {

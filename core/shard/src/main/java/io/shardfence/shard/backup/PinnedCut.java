@@ -17,6 +17,7 @@ import io.shardfence.shard.state.PinnedRows;
 import io.shardfence.shard.state.RowPage;
 import io.shardfence.shard.state.ShardState;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class PinnedCut {
     private static final int PAGES_PER_READ = 8;
     private static final int MAX_DIGEST_READ_COUNT = 8;
+
+    /** A replica whose read of one page takes this long leaves the upload to another. */
+    private static final long SLOW_READ_MS = 60_000;
 
     private final ServerContext server;
     private final OpenSnapshots snapshots;
@@ -44,6 +48,7 @@ final class PinnedCut {
     /** Whether the coordinator saw no other live replica at its last poll. This replica alone cannot tell that from a partition. */
     private boolean isSoleReplica;
 
+    private OptionalLong readStartMs = OptionalLong.empty();
     private boolean hasUnconfirmedPage;
     private boolean closed;
 
@@ -83,6 +88,10 @@ final class PinnedCut {
 
     boolean hasUnconfirmedPage() {
         return hasUnconfirmedPage;
+    }
+
+    boolean hasSlowRead() {
+        return readStartMs.isPresent() && server.getNowMs() - readStartMs.getAsLong() >= SLOW_READ_MS;
     }
 
     /** Returns the id of a snapshot of the cut. A repeated request gets the same one while that is open. */
@@ -149,19 +158,21 @@ final class PinnedCut {
             BooleanSupplier maySkipConfirmation,
             Consumer<CutConfirmer.Verdict> onRefusal) {
         CutConfirmer.Confirmation confirmation = confirmer.beginConfirmation(request);
-        rows.readPage(
-                request,
-                (page, digest) -> confirmation.awaitVerdict(digest, verdict -> {
-                    if (verdict == CutConfirmer.Verdict.CONFIRMED
-                            || (verdict == CutConfirmer.Verdict.SOLE_REPLICA && !confirmer.hasOtherVoters())) {
-                        onPage.accept(page);
-                    } else if (verdict == CutConfirmer.Verdict.SOLE_REPLICA && maySkipConfirmation.getAsBoolean()) {
-                        hasUnconfirmedPage = true;
-                        onPage.accept(new CutPage(page.rows(), page.scannedByteCount(), page.next(), true));
-                    } else {
-                        onRefusal.accept(verdict);
-                    }
-                }));
+        readStartMs = OptionalLong.of(server.getNowMs());
+        rows.readPage(request, (page, digest) -> {
+            readStartMs = OptionalLong.empty();
+            confirmation.awaitVerdict(digest, verdict -> {
+                if (verdict == CutConfirmer.Verdict.CONFIRMED
+                        || (verdict == CutConfirmer.Verdict.SOLE_REPLICA && !confirmer.hasOtherVoters())) {
+                    onPage.accept(page);
+                } else if (verdict == CutConfirmer.Verdict.SOLE_REPLICA && maySkipConfirmation.getAsBoolean()) {
+                    hasUnconfirmedPage = true;
+                    onPage.accept(new CutPage(page.rows(), page.scannedByteCount(), page.next(), true));
+                } else {
+                    onRefusal.accept(verdict);
+                }
+            });
+        });
     }
 
     private void failUpload(CutConfirmer.Verdict verdict) {

@@ -7,6 +7,7 @@ import io.shardfence.backup.repository.BackupSteps;
 import io.shardfence.backup.repository.BackupVerifier;
 import io.shardfence.backup.repository.Catalog;
 import io.shardfence.backup.repository.JobMarkers;
+import io.shardfence.backup.repository.LayerChecks;
 import io.shardfence.backup.repository.MergeSteps;
 import io.shardfence.backup.repository.Pruner;
 import io.shardfence.backup.repository.Repository;
@@ -137,6 +138,7 @@ public final class RepositoryTasks {
             throws IOException, InterruptedException {
         Catalog catalog = new Catalog(repository);
         BackupSteps steps = new BackupSteps(repository, notices);
+        Pruner pruner = new Pruner(repository, catalog, task.getChecksOnlySuccessors(), task.getFindings());
         TaskResult.Builder result = TaskResult.newBuilder();
         switch (task.getKindCase()) {
             case PROBE ->
@@ -144,7 +146,7 @@ public final class RepositoryTasks {
                         .setHasBackups(!catalog.listBackupIds().isEmpty());
             case MARK -> result.setHasMarker(JobMarkers.markRepository(repository, task.getMark()));
             case PREPARE_BACKUP -> result.setPrepared(steps.prepareBackup(task.getPrepareBackup()));
-            case CHECK_BASE -> steps.checkBase(task.getCheckBase());
+            case COLLECT_PARTS -> steps.collectParts(task.getCollectParts()).ifPresent(result::setBaseDamage);
             case ASSEMBLE_BACKUP -> steps.assembleBackup(task.getAssembleBackup());
             case PUBLISH_BACKUP ->
                 result.getResultBuilder()
@@ -175,11 +177,10 @@ public final class RepositoryTasks {
             }
             case PUBLISH_MERGE ->
                 result.getResultBuilder().setMerge(new MergeSteps(repository).publishMerge(task.getPublishMerge()));
-            case PLAN_PRUNE ->
-                result.setPrunePlan(
-                        new Pruner(repository, catalog, task.getChecksOnlySuccessors()).planPrune(task.getPlanPrune()));
-            case EXECUTE_PRUNE ->
-                result.getResultBuilder().setPrune(new Pruner(repository, catalog).executePlan(task.getExecutePrune()));
+            case LIST_PRUNE_LAYERS -> result.addAllLayers(pruner.listCheckedLayers(task.getListPruneLayers()));
+            case CHECK_LAYERS -> result.setFindings(LayerChecks.checkShare(repository, task.getCheckLayers()));
+            case PLAN_PRUNE -> result.setPrunePlan(pruner.planPrune(task.getPlanPrune()));
+            case EXECUTE_PRUNE -> result.getResultBuilder().setPrune(pruner.executePlan(task.getExecutePrune()));
             case KIND_NOT_SET -> throw new IOException("the task has no kind that this version knows");
         }
         return result;

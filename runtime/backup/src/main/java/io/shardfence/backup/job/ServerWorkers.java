@@ -112,7 +112,7 @@ public final class ServerWorkers implements BackupWorkers {
                     WorkProgress.Builder progress = runWork(task.getRepository(), work, reporter);
                     // The command can verify or prune by itself, so it does not wait for a mount.
                     return progress.setRejected(progress.getLacksRepository()
-                            && (task.hasPlanVerify() || task.hasPlanPrune() || task.hasPlanMerge()));
+                            && (task.hasPlanVerify() || task.hasListPruneLayers() || task.hasPlanMerge()));
                 });
     }
 

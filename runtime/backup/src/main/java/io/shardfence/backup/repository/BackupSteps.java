@@ -3,11 +3,13 @@ package io.shardfence.backup.repository;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.backup.BackupCut;
 import io.shardfence.api.backup.Failures;
+import io.shardfence.api.backup.ParallelTasks;
 import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.Repositories;
+import io.shardfence.protocol.wire.BackupLayer;
 import io.shardfence.protocol.wire.BackupManifest;
 import io.shardfence.protocol.wire.BackupState;
-import io.shardfence.protocol.wire.BlobReference;
-import io.shardfence.protocol.wire.CheckBase;
+import io.shardfence.protocol.wire.CollectParts;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.PartSummary;
 import io.shardfence.protocol.wire.PendingBackup;
@@ -21,6 +23,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The steps of a backup that concern the whole repository. A server runs each for the job's driver, and another may repeat it, also
@@ -69,18 +73,39 @@ public final class BackupSteps {
                 .build();
     }
 
-    /** Throws an {@link AdminException} that names a missing or truncated file. A backup that is no longer pending fails at its assembly. */
-    public void checkBase(CheckBase item) throws IOException, InterruptedException {
-        List<BlobReference> layers = catalog.findPending(item.getBackupId())
-                .map(pending -> pending.getManifest().getLayersList())
-                .orElse(List.of());
-        FileCheck.checkParts(
-                repository,
-                FileCheck.selectShare(FileCheck.listParts(repository, layers), item.getIndex(), item.getItemCount()));
+    /** Prepares the assembly for one group of shards, unless that is done. Returns the damage to its share of the base, if it finds any. */
+    public Optional<String> collectParts(CollectParts request) throws IOException, InterruptedException {
+        String id = request.getBackupId();
+        Optional<PendingBackup> pending = catalog.findPending(id);
+        // A backup that is no longer pending fails at its assembly.
+        if (pending.isEmpty() || findGroup(id, request.getGroup()).isPresent()) {
+            return Optional.empty();
+        }
+        try {
+            // The assembly needs the base's layer files themselves, so one group always reads those.
+            List<PartSummary> baseParts = request.getHasBase() && (request.getChecksBase() || request.getGroup() == 0)
+                    ? FileCheck.listParts(
+                            repository, pending.get().getManifest().getLayersList())
+                    : List.of();
+            if (request.getChecksBase()) {
+                FileCheck.checkParts(
+                        repository,
+                        FileCheck.selectShare(
+                                baseParts, request.getGroup(), Repositories.countGroups(request.getShardCount())));
+            }
+        } catch (AdminException e) {
+            return Optional.of(e.getOutcome().getReason());
+        }
+        repository.writeRecord(
+                getGroupFile(id, request.getGroup()),
+                BackupLayer.newBuilder()
+                        .addAllParts(catalog.readGroup(id, request.getGroup(), request.getShardCount()))
+                        .build());
+        return Optional.empty();
     }
 
     /**
-     * Checks the uploaded parts and their files, and stores its manifest in its pending record.
+     * Checks that the uploaded parts are those of the cut, and stores its manifest in its pending record.
      *
      * @throws AdminException {@code id_conflict} if another process has discarded or overtaken the backup, so that it needs a new cut
      */
@@ -90,7 +115,7 @@ public final class BackupSteps {
                 .findPending(id)
                 .orElseThrow(() -> createConflict("another `shardfence backup` has discarded backup " + id))
                 .toBuilder();
-        List<PartSummary> parts = catalog.readParts(id, state.getCutIndexes().size() / Long.BYTES);
+        List<PartSummary> parts = readParts(id, state.getCutIndexes().size() / Long.BYTES);
         if (!state.getFull()
                 && !state.getPredecessorId().isEmpty()
                 && !state.getTookPredecessor()
@@ -134,6 +159,28 @@ public final class BackupSteps {
                             + ", which had only one live replica when they were uploaded; once they are repaired, run `backup --full`");
         }
         return manifest;
+    }
+
+    private List<PartSummary> readParts(String id, int shardCount) throws IOException, InterruptedException {
+        BackupLayer[] groups = new BackupLayer[Repositories.countGroups(shardCount)];
+        ParallelTasks.runTasks(IntStream.range(0, groups.length).boxed().toList(), group -> {
+            Optional<BackupLayer> collected = findGroup(id, group);
+            groups[group] = collected.isPresent()
+                    ? collected.get()
+                    : BackupLayer.newBuilder()
+                            .addAllParts(catalog.readGroup(id, group, shardCount))
+                            .build();
+            return group;
+        });
+        return Stream.of(groups).flatMap(group -> group.getPartsList().stream()).toList();
+    }
+
+    private Optional<BackupLayer> findGroup(String id, int group) throws IOException {
+        return repository.findAvailableRecord(getGroupFile(id, group), BackupLayer.parser());
+    }
+
+    private static String getGroupFile(String id, int group) {
+        return Catalog.getDataDirectory(id) + "/group-" + group;
     }
 
     private static void recordCuts(PendingBackup.Builder pending, BackupState state, List<PartSummary> parts) {

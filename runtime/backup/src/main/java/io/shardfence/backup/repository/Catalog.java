@@ -4,6 +4,7 @@ import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.backup.Failures;
 import io.shardfence.api.backup.ParallelTasks;
 import io.shardfence.protocol.Histories;
+import io.shardfence.protocol.Repositories;
 import io.shardfence.protocol.wire.BackupLayer;
 import io.shardfence.protocol.wire.BackupManifest;
 import io.shardfence.protocol.wire.BackupSummary;
@@ -229,28 +230,34 @@ public final class Catalog {
         return repository.findAvailableRecord(getSummaryFile(backupId, shard), PartSummary.parser());
     }
 
-    /** Returns the summary of each shard's upload, all of which must be complete. */
-    List<PartSummary> readParts(String backupId, int shardCount) throws IOException, InterruptedException {
-        PartSummary[] parts = new PartSummary[shardCount];
-        ParallelTasks.runTasks(
-                IntStream.range(0, shardCount).boxed().toList(),
-                shard -> parts[shard] = repository
-                        .findRecord(getSummaryFile(backupId, shard), PartSummary.parser())
-                        .orElseThrow(() -> Repository.createDamage(getSummaryFile(backupId, shard), "is missing")));
+    /** Returns the summaries of the uploads of one group of shards, all of which must be complete, after checking their files. */
+    List<PartSummary> readGroup(String backupId, int group, int shardCount) throws IOException, InterruptedException {
+        int firstShard = group * Repositories.GROUP_SHARD_COUNT;
+        PartSummary[] parts = new PartSummary[Math.min(Repositories.GROUP_SHARD_COUNT, shardCount - firstShard)];
+        ParallelTasks.runTasks(IntStream.range(0, parts.length).boxed().toList(), index -> {
+            String file = getSummaryFile(backupId, firstShard + index);
+            parts[index] = repository
+                    .findRecord(file, PartSummary.parser())
+                    .orElseThrow(() -> Repository.createDamage(file, "is missing"));
+            return index;
+        });
+        FileCheck.checkParts(repository, List.of(parts));
         return List.of(parts);
     }
 
     /** Writes the backup's layer, and checks all the files that it needs. Every shard must have uploaded its part. */
     public BackupManifest createManifest(PendingBackup pending) throws IOException, InterruptedException {
-        BackupManifest manifest =
-                createManifest(pending, readParts(pending.getManifest().getBackupId(), pending.getCutsCount()));
+        List<PartSummary> parts = new ArrayList<>();
+        for (int group = 0; group < Repositories.countGroups(pending.getCutsCount()); group++) {
+            parts.addAll(readGroup(pending.getManifest().getBackupId(), group, pending.getCutsCount()));
+        }
+        BackupManifest manifest = createManifest(pending, parts);
         FileCheck.checkLayers(repository, manifest.getLayersList().subList(1, manifest.getLayersCount()));
         return manifest;
     }
 
-    /** As {@link #createManifest(PendingBackup)}, but checks only the files of the backup's own layer. */
-    BackupManifest createManifest(PendingBackup pending, List<PartSummary> uploadedParts)
-            throws IOException, InterruptedException {
+    /** As {@link #createManifest(PendingBackup)}, but checks no file. */
+    BackupManifest createManifest(PendingBackup pending, List<PartSummary> uploadedParts) throws IOException {
         String id = pending.getManifest().getBackupId();
         PartSummary[] parts = pending.getCutsList().stream()
                 // The shard's own indexes may predate a split.
@@ -260,7 +267,7 @@ public final class Catalog {
                         .addAllChunks(cut.getChunksList())
                         .build())
                 .toArray(PartSummary[]::new);
-        BlobReference layer = repository.writeRecord(
+        BlobReference layer = repository.writeAndReadBackRecord(
                 FileBuffer.createUniqueName(getDataDirectory(id) + "/layer"),
                 BackupLayer.newBuilder().addAllParts(List.of(parts)).build());
         long byteCount = Layers.sumBytes(layer, List.of(parts));
@@ -284,7 +291,7 @@ public final class Catalog {
         } else {
             manifest.setTotalByteCount(byteCount);
         }
-        FileCheck.checkLayers(repository, List.of(layer));
+
         return manifest.clearUnconfirmedShards()
                 .addAllUnconfirmedShards(unconfirmedShards)
                 .build();

@@ -118,7 +118,7 @@ final class Layers {
             part.clearChunks().addAllChunks(chunks);
         }
         // A prune tells layers apart by their directories.
-        return repository.writeRecord(
+        return repository.writeAndReadBackRecord(
                 FileBuffer.createUniqueName(FileCheck.getDirectory(reference) + "/layer"), layer.build());
     }
 }

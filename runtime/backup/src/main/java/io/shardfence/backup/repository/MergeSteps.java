@@ -15,6 +15,7 @@ import io.shardfence.protocol.wire.MergedLayer;
 import io.shardfence.protocol.wire.PartSummary;
 import io.shardfence.protocol.wire.PlanMerge;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -66,6 +67,7 @@ public final class MergeSteps {
     public RowCounter mergeItem(MergeItem item) throws IOException, InterruptedException {
         MergePlan plan = item.getPlan();
         RowCounter counter = new RowCounter();
+        List<PartSummary> parts = new ArrayList<>();
         try {
             BackupReader reader = new BackupReader(
                     repository,
@@ -74,33 +76,31 @@ public final class MergeSteps {
                             .addAllLayers(plan.getLayersList())
                             .build());
             for (int index = item.getIndex(); index < plan.getPartCount(); index += plan.getItemCount()) {
-                if (repository
-                        .findAvailableRecord(getSummaryFile(plan, index), BackupLayer.parser())
-                        .isEmpty()) {
-                    PartMerger merger = new PartMerger(repository, getPartDirectory(plan, index), counter);
-                    repository.writeRecord(
-                            getSummaryFile(plan, index),
-                            merger.mergeChunks(reader, new ChunkSpace(plan.getChunkCount()), reader.listChunks(index)));
-                }
+                parts.addAll(mergePart(plan, reader, index, counter).getPartsList());
             }
         } catch (AdminException e) {
             throw explainDamage(plan, e);
         }
+        try {
+            FileCheck.checkParts(repository, parts);
+        } catch (AdminException e) {
+            throw createIncomplete(e);
+        }
+        repository.writeRecord(
+                getItemFile(plan, item.getIndex()),
+                BackupLayer.newBuilder().addAllParts(parts).build());
         return counter;
     }
 
-    /** Checks the files that the items have written, and offers their layer to later backups. */
+    /** Offers the layer that the items have written to later backups. */
     public MergeSummary publishMerge(MergePlan plan) throws IOException, InterruptedException {
         List<PartSummary> parts;
         try {
             parts = readParts(plan);
-            FileCheck.checkParts(repository, parts);
         } catch (AdminException e) {
-            // No backup has these files yet, so this must not count as damage that needs a full backup.
-            throw Failures.createRetryable(
-                    "the merged layer is incomplete: " + e.getOutcome().getReason());
+            throw createIncomplete(e);
         }
-        BlobReference layer = repository.writeRecord(
+        BlobReference layer = repository.writeAndReadBackRecord(
                 FileBuffer.createUniqueName(plan.getDirectory() + "/layer"),
                 BackupLayer.newBuilder().addAllParts(parts).build());
         long byteCount = Layers.sumBytes(layer, parts);
@@ -118,12 +118,12 @@ public final class MergeSteps {
     }
 
     private List<PartSummary> readParts(MergePlan plan) throws IOException, InterruptedException {
-        BackupLayer[] summaries = new BackupLayer[plan.getPartCount()];
+        BackupLayer[] summaries = new BackupLayer[plan.getItemCount()];
         ParallelTasks.runTasks(
                 IntStream.range(0, summaries.length).boxed().toList(),
                 index -> summaries[index] = repository
-                        .findRecord(getSummaryFile(plan, index), BackupLayer.parser())
-                        .orElseThrow(() -> Repository.createDamage(getSummaryFile(plan, index), "is missing")));
+                        .findRecord(getItemFile(plan, index), BackupLayer.parser())
+                        .orElseThrow(() -> Repository.createDamage(getItemFile(plan, index), "is missing")));
         return Stream.of(summaries)
                 .flatMap(summary -> summary.getPartsList().stream())
                 .toList();
@@ -139,11 +139,26 @@ public final class MergeSteps {
                         + damage.getOutcome().getReason());
     }
 
-    private static String getPartDirectory(MergePlan plan, int partIndex) {
-        return plan.getDirectory() + "/part-" + partIndex;
+    private BackupLayer mergePart(MergePlan plan, BackupReader reader, int partIndex, RowCounter counter)
+            throws IOException, InterruptedException {
+        String directory = plan.getDirectory() + "/part-" + partIndex;
+        Optional<BackupLayer> finished = repository.findAvailableRecord(directory + "/summary", BackupLayer.parser());
+        if (finished.isPresent()) {
+            return finished.get();
+        }
+        BackupLayer merged = new PartMerger(repository, directory, counter)
+                .mergeChunks(reader, new ChunkSpace(plan.getChunkCount()), reader.listChunks(partIndex));
+        repository.writeRecord(directory + "/summary", merged);
+        return merged;
     }
 
-    private static String getSummaryFile(MergePlan plan, int partIndex) {
-        return getPartDirectory(plan, partIndex) + "/summary";
+    /** No backup has the merged files yet, so their damage must not cause a full backup. */
+    private static AdminException createIncomplete(AdminException damage) {
+        return Failures.createRetryable(
+                "the merged layer is incomplete: " + damage.getOutcome().getReason());
+    }
+
+    private static String getItemFile(MergePlan plan, int itemIndex) {
+        return plan.getDirectory() + "/item-" + itemIndex;
     }
 }

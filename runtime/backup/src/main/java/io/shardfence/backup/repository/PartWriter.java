@@ -46,8 +46,10 @@ public final class PartWriter {
     private final String directory;
     private final BackupPart.Builder part = BackupPart.newBuilder();
 
-    private final ExecutorService writers = Executors.newFixedThreadPool(MAX_PENDING_FILE_COUNT, PartWriter::createThread);
-    private final ExecutorService compressors = Executors.newFixedThreadPool(COMPRESSOR_COUNT, PartWriter::createThread);
+    private final ExecutorService writers =
+            Executors.newFixedThreadPool(MAX_PENDING_FILE_COUNT, PartWriter::createThread);
+    private final ExecutorService compressors =
+            Executors.newFixedThreadPool(COMPRESSOR_COUNT, PartWriter::createThread);
     private final Queue<PendingFile> pendingFiles = new ArrayDeque<>();
     private final SlabPool slabs = new SlabPool();
     private DataFile file;

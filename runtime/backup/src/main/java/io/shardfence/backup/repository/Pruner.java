@@ -4,7 +4,7 @@ import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.backup.Failures;
 import io.shardfence.protocol.wire.BackupManifest;
 import io.shardfence.protocol.wire.BlobReference;
-import io.shardfence.protocol.wire.PartSummary;
+import io.shardfence.protocol.wire.LayerFindings;
 import io.shardfence.protocol.wire.PinSummary;
 import io.shardfence.protocol.wire.PrunePlan;
 import io.shardfence.protocol.wire.PruneSpec;
@@ -30,13 +30,15 @@ public final class Pruner {
     private final Catalog catalog;
 
     private final boolean checksOnlySuccessors;
+    private final LayerChecks checks;
 
     public Pruner(Repository repository, Catalog catalog) {
-        this(repository, catalog, false);
+        this(repository, catalog, false, LayerFindings.getDefaultInstance());
     }
 
     /** With {@code checksOnlySuccessors}, the cost of a plan does not grow with the backups to keep, of which a schedule has hundreds. */
-    public Pruner(Repository repository, Catalog catalog, boolean checksOnlySuccessors) {
+    public Pruner(Repository repository, Catalog catalog, boolean checksOnlySuccessors, LayerFindings findings) {
+        checks = new LayerChecks(repository, findings);
         this.checksOnlySuccessors = checksOnlySuccessors;
         this.repository = repository;
         this.catalog = catalog;
@@ -82,6 +84,21 @@ public final class Pruner {
                 .addAllEarlierHistoryIds(earlierHistoryIds)
                 .addAllNeededDataIds(new TreeSet<>(neededIds))
                 .build();
+    }
+
+    /** Returns the layers that a plan for {@code spec} will probably check, so that the servers can share that work. */
+    public List<BlobReference> listCheckedLayers(PruneSpec spec) throws IOException {
+        List<List<String>> histories = BackupHistories.groupBackups(catalog.listContents());
+        List<String> ids = histories.isEmpty() ? List.of() : histories.get(histories.size() - 1);
+        List<String> keptIds = Retention.selectBackups(ids, spec);
+        Set<String> checkedIds = selectCheckedIds(excludeIds(ids, keptIds), keptIds);
+        if (!checkedIds.isEmpty()) {
+            checkedIds.add(keptIds.get(keptIds.size() - 1));
+        }
+        return readManifests(List.copyOf(checkedIds)).stream()
+                .flatMap(manifest -> manifest.getLayersList().stream())
+                .distinct()
+                .toList();
     }
 
     /** Deletes the backups of {@code plan}, and then the files that nothing needs. It can be interrupted and repeated. */
@@ -172,21 +189,25 @@ public final class Pruner {
     private void checkSuccessors(List<String> prunedIds, List<String> keptIds)
             throws IOException, InterruptedException {
         List<BackupManifest> kept = readManifests(keptIds);
+        Set<String> checkedIds = selectCheckedIds(prunedIds, keptIds);
+        for (BackupManifest manifest : kept) {
+            if (checkedIds.contains(manifest.getBackupId())) {
+                for (BlobReference layer : manifest.getLayersList()) {
+                    checks.requireFiles(layer);
+                }
+            }
+        }
+        requireIntactSuccessor(prunedIds, kept);
+    }
+
+    private Set<String> selectCheckedIds(List<String> prunedIds, List<String> keptIds) {
         NavigableSet<String> sortedIds = new TreeSet<>(keptIds);
-        Set<String> checkedIds = checksOnlySuccessors
+        return checksOnlySuccessors
                 ? prunedIds.stream()
                         .map(sortedIds::higher)
                         .filter(Objects::nonNull)
-                        .collect(Collectors.toSet())
+                        .collect(Collectors.toCollection(TreeSet::new))
                 : sortedIds;
-        FileCheck.checkLayers(
-                repository,
-                kept.stream()
-                        .filter(manifest -> checkedIds.contains(manifest.getBackupId()))
-                        .flatMap(manifest -> manifest.getLayersList().stream())
-                        .distinct()
-                        .toList());
-        requireIntactSuccessor(prunedIds, kept);
     }
 
     private static List<String> excludeIds(List<String> ids, List<String> excludedIds) {
@@ -266,7 +287,7 @@ public final class Pruner {
      */
     private boolean hasVerifiedBackup(List<BackupManifest> manifests, Predicate<BlobReference> isRelevant)
             throws IOException, InterruptedException {
-        VerificationRecords records = new VerificationRecords(repository);
+
         Set<BlobReference> verifiedLayers = new HashSet<>();
         Set<BlobReference> unverifiedLayers = new HashSet<>();
         for (int index = manifests.size() - 1; index >= 0; index--) {
@@ -275,8 +296,7 @@ public final class Pruner {
                     .toList();
             for (BlobReference layer : layers) {
                 if (!verifiedLayers.contains(layer) && Collections.disjoint(unverifiedLayers, layers)) {
-                    List<PartSummary> parts = listExistingParts(layer);
-                    (records.listUnverified(parts).isEmpty() ? verifiedLayers : unverifiedLayers).add(layer);
+                    (checks.listUnverified(layer).isEmpty() ? verifiedLayers : unverifiedLayers).add(layer);
                 }
             }
             if (verifiedLayers.containsAll(layers)) {
@@ -286,19 +306,9 @@ public final class Pruner {
         return false;
     }
 
-    /** A verification record does not show that the part's files still exist. */
-    private List<PartSummary> listExistingParts(BlobReference layer) throws IOException, InterruptedException {
-        List<PartSummary> parts = FileCheck.listParts(repository, List.of(layer));
-        if (checksOnlySuccessors) {
-            FileCheck.checkParts(repository, parts);
-        }
-        return parts;
-    }
-
     private Optional<String> findDamage(BlobReference layer) throws IOException, InterruptedException {
         try {
-            FileCheck.checkBlocks(
-                    repository, new VerificationRecords(repository).listUnverified(listExistingParts(layer)));
+            FileCheck.checkBlocks(repository, checks.listUnverified(layer));
             return Optional.empty();
         } catch (AdminException e) {
             return Optional.of(e.getOutcome().getReason());

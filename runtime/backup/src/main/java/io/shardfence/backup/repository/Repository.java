@@ -118,10 +118,11 @@ public final class Repository implements AutoCloseable {
     }
 
     /** As {@link #writeRecord}, for a file whose existence no later step checks. */
-    void writeAndReadBackRecord(String file, MessageLite message) throws IOException {
+    BlobReference writeAndReadBackRecord(String file, MessageLite message) throws IOException {
         FileBuffer buffer = new FileBuffer(file, codec);
-        buffer.appendBlob(message);
+        BlobReference reference = buffer.appendBlob(message);
         store.writeAndReadBack(file, buffer.getContents());
+        return reference;
     }
 
     /** An empty result proves that the repository has no such file. */

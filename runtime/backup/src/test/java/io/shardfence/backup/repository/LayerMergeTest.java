@@ -7,12 +7,17 @@ import com.google.protobuf.ByteString;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.Positions;
+import io.shardfence.protocol.Repositories;
 import io.shardfence.protocol.RowChecksums;
 import io.shardfence.protocol.env.BackupWorkers.CutPage;
 import io.shardfence.protocol.env.BackupWorkers.CutSource;
 import io.shardfence.protocol.env.TokenBucket;
 import io.shardfence.protocol.wire.BackupManifest;
 import io.shardfence.protocol.wire.BackupState;
+import io.shardfence.protocol.wire.BlobReference;
+import io.shardfence.protocol.wire.CheckLayers;
+import io.shardfence.protocol.wire.CollectParts;
+import io.shardfence.protocol.wire.LayerFindings;
 import io.shardfence.protocol.wire.MergeItem;
 import io.shardfence.protocol.wire.MergePlan;
 import io.shardfence.protocol.wire.MergeSpec;
@@ -38,6 +43,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -48,13 +54,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the real steps of backups, merges and prunes on a model of a cluster with writes, deletes, moves and splits. */
 class LayerMergeTest {
-    private static final int SHARD_COUNT = 3;
+
     private static final int KEY_COUNT = 600;
 
     private final Map<ByteString, ByteString> rows = new HashMap<>();
     private final Set<ByteString> changedKeys = new HashSet<>();
     private final Map<String, Map<ByteString, ByteString>> rowsByBackup = new HashMap<>();
     private final List<Integer> ownersByChunk = new ArrayList<>(List.of(0, 1, 2, 0));
+    private final List<String> baseDamages = new ArrayList<>();
     private final Random random = new Random(1);
     private Path directory;
     private Repository repository;
@@ -62,6 +69,7 @@ class LayerMergeTest {
     private BackupSteps steps;
     private MergeSteps merges;
     private long timeUs;
+    private int shardCount = 3;
 
     @BeforeEach
     void createRepository(@TempDir Path temporaryDirectory) throws IOException {
@@ -81,7 +89,7 @@ class LayerMergeTest {
         List<MergePlan> runningPlans = new ArrayList<>();
         for (int round = 0; round < 100; round++) {
             changeRows(random.nextInt(60));
-            ownersByChunk.set(random.nextInt(ownersByChunk.size()), random.nextInt(SHARD_COUNT));
+            ownersByChunk.set(random.nextInt(ownersByChunk.size()), random.nextInt(shardCount));
             if (round % 30 == 10) {
                 List<Integer> owners = ownersByChunk.stream()
                         .flatMap(owner -> Stream.of(owner, owner))
@@ -89,7 +97,7 @@ class LayerMergeTest {
                 ownersByChunk.clear();
                 ownersByChunk.addAll(owners);
             }
-            BackupManifest manifest = addBackup(false, random.nextInt(20 * SHARD_COUNT));
+            BackupManifest manifest = addBackup(false, random.nextInt(20 * shardCount));
             assertThat(manifest.getLayersCount()).isBetween(2, 24);
 
             String busyId = runningPlans.isEmpty()
@@ -171,16 +179,40 @@ class LayerMergeTest {
                         .setSpec(VerifySpec.newBuilder().setBackup(newestId).setOnlyNew(true))
                         .setItemCount(1)
                         .build());
-        Pruner pruner = new Pruner(repository, catalog, true);
+        Supplier<Pruner> pruners = () -> new Pruner(repository, catalog, true, LayerFindings.getDefaultInstance());
         PruneSpec spec = PruneSpec.newBuilder().setKeep(2).build();
-        assertThat(pruner.planPrune(spec).getDeletedIdsList()).hasSize(1);
+        assertThat(pruners.get().planPrune(spec).getDeletedIdsList()).hasSize(1);
 
         for (String id : List.of(newestId, successorId)) {
             Files.delete(listFiles(id + "/shard-0/rows-").get(0));
-            assertThatThrownBy(() -> pruner.planPrune(spec))
+            assertThatThrownBy(() -> pruners.get().planPrune(spec))
                     .hasMessageContaining(id)
                     .hasMessageContaining("is missing");
         }
+    }
+
+    @Test
+    void groupsOfShardsShareTheChecksOfABackupAndOfAPrune() throws Exception {
+        shardCount = Repositories.GROUP_SHARD_COUNT + 2;
+        ownersByChunk.set(0, shardCount - 1);
+        String fullId = addBackup(false).getBackupId();
+        changeRows(50);
+        assertExactRows(addBackup(false).getBackupId());
+        assertThat(baseDamages).isEmpty();
+
+        Files.delete(listFiles(fullId + "/shard-" + (shardCount - 1) + "/rows-").get(0));
+        addBackup(false);
+        List<BlobReference> layers = new Pruner(repository, catalog)
+                .listCheckedLayers(PruneSpec.newBuilder().setKeep(1).build());
+        CheckLayers.Builder item = CheckLayers.newBuilder().addAllLayers(layers).setItemCount(2);
+
+        assertThat(baseDamages).singleElement().asString().contains(fullId, "is missing");
+        assertThat(LayerChecks.checkShare(repository, item.setIndex(0).build()).getCompleteLayersList())
+                .hasSize(3);
+        LayerFindings findings =
+                LayerChecks.checkShare(repository, item.setIndex(1).build());
+        assertThat(findings.getCompleteLayersList()).hasSize(2).noneMatch(file -> file.contains(fullId));
+        assertThat(findings.getVerifiedLayersList()).isEmpty();
     }
 
     @Test
@@ -253,8 +285,18 @@ class LayerMergeTest {
                 .setScheduled(true)
                 .setTimeUs(timeUs)
                 .build());
-        for (int shard = 0; shard < SHARD_COUNT; shard++) {
+        for (int shard = 0; shard < shardCount; shard++) {
             uploadShard(prepared.getBackupId(), shard, prepared.getBaseRowVersion() > 0 && shard != fullShard);
+        }
+        for (int group = 0; group < Repositories.countGroups(shardCount); group++) {
+            steps.collectParts(CollectParts.newBuilder()
+                            .setBackupId(prepared.getBackupId())
+                            .setGroup(group)
+                            .setShardCount(shardCount)
+                            .setHasBase(true)
+                            .setChecksBase(true)
+                            .build())
+                    .ifPresent(baseDamages::add);
         }
         steps.assembleBackup(BackupState.newBuilder()
                 .setBackupId(prepared.getBackupId())
@@ -262,7 +304,7 @@ class LayerMergeTest {
                 .setPredecessorId(prepared.getPredecessorId())
                 .setContinuesPredecessor(true)
                 .setTookPredecessor(true)
-                .setCutIndexes(ByteString.copyFrom(new byte[SHARD_COUNT * Long.BYTES]))
+                .setCutIndexes(ByteString.copyFrom(new byte[shardCount * Long.BYTES]))
                 .setChunkCount(ownersByChunk.size())
                 .build());
         changedKeys.clear();

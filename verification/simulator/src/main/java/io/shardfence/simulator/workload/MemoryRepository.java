@@ -6,6 +6,7 @@ import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.env.BackupWorkers;
+import io.shardfence.protocol.env.BackupWorkers.CutSource;
 import io.shardfence.protocol.env.Scheduler;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.BackupSchedule;
@@ -82,13 +83,14 @@ public final class MemoryRepository extends MemoryUploads {
     /** Those that servers have written. */
     private final Set<String> markers = new TreeSet<>();
 
-    private final Map<Integer, BackupWorkers> copiesByServer = new TreeMap<>();
+    private final Map<Integer, BackupWorkers> workersByServer = new TreeMap<>();
     private final Map<String, Set<Integer>> mergedItemsByDirectory = new TreeMap<>();
 
     /** The backups whose layers a merge has combined with all older ones. */
     private final NavigableSet<String> mergedIds = new TreeSet<>();
 
     private final Map<String, Long> mergeDelaysMsByBackup = new TreeMap<>();
+    private boolean lacksBaseFile;
     private int startedUploadCount;
     private String expiredToken = "";
 
@@ -166,7 +168,24 @@ public final class MemoryRepository extends MemoryUploads {
 
     /** From now on, {@code server} sees a copy with the present backups and markers. Any change to it except a marker is a violation. */
     public void showCopy(int server) {
-        copiesByServer.put(server, new RepositoryCopy(cluster.getScheduler(), markers, listPublishedIds()));
+        workersByServer.put(server, new RepositoryCopy(cluster.getScheduler(), markers, listPublishedIds()));
+        connectServers();
+    }
+
+    /** From now on, no task or upload of {@code server} ends. */
+    public void hangServer(int server) {
+        workersByServer.put(server, new BackupWorkers() {
+            @Override
+            public Scheduler.Cancellable startUpload(
+                    String backupId, RepositoryAccess repository, CutSource source, Consumer<WorkProgress> listener) {
+                return () -> {};
+            }
+
+            @Override
+            public Scheduler.Cancellable startTask(RepositoryTask task, BiConsumer<WorkProgress, TaskResult> listener) {
+                return () -> {};
+            }
+        });
         connectServers();
     }
 
@@ -183,6 +202,11 @@ public final class MemoryRepository extends MemoryUploads {
     /** Makes each item of a merge of {@code backupId} take {@code delayMs} longer. */
     public void delayMerge(String backupId, long delayMs) {
         mergeDelaysMsByBackup.put(backupId, delayMs);
+    }
+
+    /** Fails every later check of a base's files. */
+    public void loseBaseFile() {
+        lacksBaseFile = true;
     }
 
     public List<String> listMergedIds() {
@@ -235,7 +259,7 @@ public final class MemoryRepository extends MemoryUploads {
     }
 
     private void connectServers() {
-        cluster.getAllNodes().forEach(node -> node.setBackupWorkers(copiesByServer.getOrDefault(node.getId(), this)));
+        cluster.getAllNodes().forEach(node -> node.setBackupWorkers(workersByServer.getOrDefault(node.getId(), this)));
     }
 
     private void runTask(RepositoryTask task, String job, TaskResult.Builder result) {
@@ -267,7 +291,12 @@ public final class MemoryRepository extends MemoryUploads {
                 }
                 result.getResultBuilder().setRowCount(1);
             }
-            case CHECK_BASE -> {}
+            case COLLECT_PARTS -> {
+                if (task.getCollectParts().getHasBase() && lacksBaseFile) {
+                    result.setBaseDamage("a file is missing");
+                }
+            }
+            case LIST_PRUNE_LAYERS, CHECK_LAYERS -> {}
             case PLAN_MERGE -> planMerge(task.getPlanMerge()).ifPresent(result::setMergePlan);
             case MERGE_ITEM ->
                 mergedItemsByDirectory
