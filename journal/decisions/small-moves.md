@@ -97,3 +97,16 @@ A run ends at eight chunks, at 64 KiB, and where a further chunk would not have 
 
 The load of the moves in a server's queue counts the fixed cost once for each move. Counted for each chunk, it would by arithmetic have cut bursts from 50 moves to 8.
 `archive` now uses up its imbalance within a phase, and renews it.
+
+Six servers, 12 shards, 1.8 million chunks, 500,000 keys and 5,000 writes a second, on a quiet machine with 32 cores. The builds took turns, and every run kept its promises.
+The second build also has other changes. Each phase lasted 4 to 6 s.
+
+| | 296d377c | 7f16f2b4 |
+|---|---|---|
+| Chunks a second: in the first 6 s | 3,599; 3,555; 3,638 | 25,115; 25,046; 25,854 |
+| In the next 6 s | 6,198; 5,402; 5,289 | 37,634; 39,565; 37,433 |
+| Write p99 then, ms | 15.0; 14.9; 15.3 | 18.0; 20.6; 15.8 |
+| Write p99 when stopped, ms | 5.3; 5.1; 7.5 | 9.6; 6.2; 7.2 |
+| Median time to safe, of ten stops, ms | 11.3; 14.7; 10.9 | 12.5; 14.9; 12.3 |
+
+The rate of moves fell by about 15%, and each carries eight chunks. The latency bound is missed as before, by 3 to 9 ms: a move's cost on the event loops has not changed. `archive` itself was not run.

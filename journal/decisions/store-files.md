@@ -52,7 +52,7 @@ Moves of chunks cannot use these files, because a key holds its group and storag
 ## Measured
 
 One run of two repairs, on six servers with 1,800 MiB of JSON payments after 2% of overwrites and deletes, without TLS. The machine had a load average of about 110 on 32 cores, so the times (22 and 34 s) say nothing.
-In an earlier run at a load of about 22, an import took 2.6 times the CPU time that 0.6.2 takes on a quiet machine. The rate and the latency bound have not been measured.
+In an earlier run at a load of about 22, an import took 2.6 times the CPU time that 0.6.2 takes on a quiet machine. [A later entry](repair-cost.md) has the rate and the latency.
 
 | For each GiB of rows | |
 |---|---|
