@@ -172,10 +172,14 @@ public final class NodeProcess {
                 Executors.newSingleThreadExecutor(task -> new Thread(task, "shardfence-group-size")));
         storeReplacement = new DamagedStoreFiles(directory.getReplacedStores(), logicExecutor);
         directory.checkStoresArePresent();
-        directory.getStartupLinks().createLinks();
         Executor newThread = task -> new Thread(task, "shardfence-recovery").start();
         var logStore = CompletableFuture.supplyAsync(() -> directory.openLogStore(logicExecutor), newThread);
-        var stateStore = CompletableFuture.supplyAsync(() -> directory.openStateStore(logicExecutor), newThread);
+        var stateStore = CompletableFuture.supplyAsync(
+                () -> {
+                    directory.getStartupLinks().createLinks();
+                    return directory.openStateStore(logicExecutor);
+                },
+                newThread);
         boolean hasSoleReplicas = node.role() == NodeEntry.Role.SERVER && groupSizeFile.getGroupSize() == 1;
         EventLoopRuntime runtime = EventLoopRuntime.createNode(
                 file, node, hasSoleReplicas, security == null ? null : security.getPeerSecurity(), this::haltOnFailure);
