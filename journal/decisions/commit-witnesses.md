@@ -55,7 +55,7 @@ The model found the last row, in code that was written before it. The others wer
 ## Measurements
 
 One group on simulated time, with 0.1 to 0.5 ms for each message and 0.2 to 1 ms for each sync. 2,000 writes and 2,000 reads, one at a time, at the leader. Times are median / p99 in ms.
-Wall time and CPU on real processes have not been measured.
+[One run on real processes](drain-trace.md#commit-witnesses) gave 1 to 24% for the median write, and 15 to 49% for the p99.
 
 | Group | Write | Read | Raft messages for each write |
 |---|---|---|---|

@@ -39,7 +39,7 @@ One server of 8 cores on a quiet machine, a million rows of 256 bytes, 64 connec
 So it halves the CPU time of a read, and **throughput did not rise**: the event loop was the limit before, and still is. A trial on 0.6.2 had doubled it, with every row cached by its write. The uniform runs were probably still filling the cache.
 
 The loop's profile is flat. Of a skewed read: the RESP connection and its send 36%, the routing client's reply 12%, the shard's dispatch 10%, the cache 8%, misses 7%, and the shard's reply 8%.
-The reflective check for unknown fields took 5%, and is now a direct one. More needs several loops, or local reads that build no messages.
+The reflective check for unknown fields took 5%, and is now a direct one. More needed [several loops, and local reads that build no messages](router-threads.md).
 
 Those runs still replaced cached rows on a write. With invalidation there are only two alternating runs on a busy machine, with 150,000 rows. A pipelined read took 10.7 and 15.4 µs of CPU time, against 29.3 and 37.1 without the cache.
 The writes after them took 23.2 and 39.3 µs, against 32.4 and 37.3.

@@ -151,7 +151,8 @@ sealed interface Reply {
         @Override
         public void writeTo(ByteBuf output) {
             writeLine(output, '$', Integer.toString(bytes.size()));
-            output.writeBytes(bytes.asReadOnlyByteBuffer()).writeByte('\r').writeByte('\n');
+            ByteBufOutput.writeBytes(bytes, output);
+            output.writeByte('\r').writeByte('\n');
         }
 
         @Override
