@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.balance;
 
+import java.util.PriorityQueue;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.move.ShardLoads;
 import io.shardfence.coordinator.space.DiskSpace;
@@ -40,13 +41,21 @@ final class BalanceRound {
     /** Heaviest first. A load is refreshed when its entry is visited. */
     private @Nullable NavigableSet<Donor> donors;
 
+    /** The shards below the mean that have not been found unable to receive, lightest first. Entries are refreshed likewise. */
+    private @Nullable PriorityQueue<Recipient> recipients;
+
     private final long ordinaryChunkBytes;
+    private final long initialTotalLoad;
     private long totalLoad;
     private int shardCount;
 
     private record Donor(long load, int shard) {
         static final Comparator<Donor> ORDER =
                 Comparator.comparingLong(Donor::load).reversed().thenComparingInt(Donor::shard);
+    }
+
+    private record Recipient(long load, int index) {
+        static final Comparator<Recipient> ORDER = Comparator.comparingLong(Recipient::load).thenComparingInt(Recipient::index);
     }
 
     BalanceRound(
@@ -69,24 +78,34 @@ final class BalanceRound {
         this.shards = shards.stream()
                 .filter(shard -> loads.getLoad(shard) >= meanLoad || loads.expectsFreeSpace() || hasFreeSpace(shard))
                 .toList();
-        shardCount = this.shards.size();
-        for (int shard : this.shards) {
-            totalLoad += loads.getLoad(shard);
-        }
+        initialTotalLoad = this.shards.stream().mapToLong(loads::getLoad).sum();
+        restart();
+    }
+
+    /** Considers all shards again, after {@code canDonate} or {@code canReceive} has come to admit more. */
+    void restart() {
+        shardCount = shards.size();
+        totalLoad = initialTotalLoad;
+        donors = null;
+        recipients = null;
     }
 
     /** Returns the lightest shard that may receive a chunk, or -1. */
     int findRecipient() {
-        int lightest = -1;
-        long minLoad = getMeanLoad();
-        for (int shard : shards) {
-            long load = loads.getMaxLoad(shard);
-            if (load < minLoad && canReceive.test(shard) && !loads.awaitsReplicaMove(shard) && hasFreeSpace(shard)) {
-                lightest = shard;
-                minLoad = load;
+        PriorityQueue<Recipient> queue = getRecipients();
+        while (!queue.isEmpty() && queue.element().load() < getMeanLoad()) {
+            Recipient lightest = queue.element();
+            int shard = shards.get(lightest.index());
+            if (lightest.load() != loads.getMaxLoad(shard)) {
+                queue.remove();
+                queue.add(new Recipient(loads.getMaxLoad(shard), lightest.index()));
+            } else if (canReceive.test(shard) && !loads.awaitsReplicaMove(shard) && hasFreeSpace(shard)) {
+                return shard;
+            } else {
+                queue.remove();
             }
         }
-        return lightest;
+        return -1;
     }
 
     /**
@@ -242,5 +261,18 @@ final class BalanceRound {
             }
         }
         return donors;
+    }
+
+    private PriorityQueue<Recipient> getRecipients() {
+        if (recipients == null) {
+            recipients = new PriorityQueue<>(Recipient.ORDER);
+            for (int index = 0; index < shards.size(); index++) {
+                long load = loads.getMaxLoad(shards.get(index));
+                if (load < getMeanLoad()) {
+                    recipients.add(new Recipient(load, index));
+                }
+            }
+        }
+        return recipients;
     }
 }

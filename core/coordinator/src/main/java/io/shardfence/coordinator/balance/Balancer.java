@@ -21,11 +21,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Fills the slots that jobs leave free with moves that even out load. See journal/decisions/balancer.md. */
 public final class Balancer {
-    /** The load of open moves up to which every server is filled first. The limit then grows while slots are free. */
-    private static final long INITIAL_SERVER_QUEUE_LOAD = 4 << 20;
+    /**
+     * A longer search is followed by a pause of a multiple of the excess, so that searches among thousands of shards leave most of
+     * the thread to stops and reports. See journal/decisions/where-the-time-goes.md.
+     */
+    private static final long MAX_UNPAUSED_SEARCH_MS = 2;
 
-    /** Within one limit the lightest recipient goes first, which is the slowest. So a large factor gives it the most slots. */
-    private static final double SERVER_QUEUE_GROWTH_FACTOR = 1.5;
+    private static final int PAUSE_FACTOR = 3;
+    private static final int FRUITLESS_PAUSE_FACTOR = 15;
 
     private static final int MAX_RUN_COUNT = 65_536;
     /** Small moves between one pair of shards share their directives, reports and log entries. Five bursts fill the
@@ -82,26 +85,12 @@ public final class Balancer {
                 || context.getNowMs() < nextSearchMs) {
             return;
         }
-        ServerTraffic queued = new ServerTraffic(context);
-        for (int shard : context.state().membership.getActiveShards()) {
-            queued.addSent(shard, loads.getSingleOutgoingLoad(shard));
-            queued.addReceived(shard, loads.getSingleIncomingLoad(shard));
-        }
-        slice.restart();
-        int initialFreeCount = opener.getFreeSlotCount();
-        long maxQueuedLoad = INITIAL_SERVER_QUEUE_LOAD;
-
-        fillSlots(queued, maxQueuedLoad, minFreeCount);
-        // Each call begins at the lowest limit, so it may not end before it has opened a move.
-        while (opener.getFreeSlotCount() >= minFreeCount
-                && queued.getMaxLoad() >= maxQueuedLoad
-                && (opener.getFreeSlotCount() == initialFreeCount || slice.hasTimeLeft())) {
-            maxQueuedLoad = (long) (maxQueuedLoad * SERVER_QUEUE_GROWTH_FACTOR);
-            fillSlots(queued, maxQueuedLoad, minFreeCount);
-        }
+        long startUs = context.env().scheduler().getNowUs();
+        boolean hasOpened = searchMoves(minFreeCount, startUs);
+        long excessMs = (context.env().scheduler().getNowUs() - startUs) / 1_000 - MAX_UNPAUSED_SEARCH_MS;
+        nextSearchMs = context.getNowMs() + Math.max(0, excessMs) * (hasOpened ? PAUSE_FACTOR : FRUITLESS_PAUSE_FACTOR);
         if (opener.getSlotCount("") == 0 && !context.state().copies.hasBalancerCopy()) {
-            nextSearchMs =
-                    context.getNowMs() + context.state().getTopology().getShardsCount() / IDLE_SHARDS_SEARCHED_PER_MS;
+            nextSearchMs += context.state().getTopology().getShardsCount() / IDLE_SHARDS_SEARCHED_PER_MS;
         }
     }
 
@@ -124,20 +113,41 @@ public final class Balancer {
         return surplusByShard;
     }
 
-    private void fillSlots(ServerTraffic queued, long maxQueuedLoad, int minFreeCount) {
-        createRounds(
+    /** Returns whether it has opened a move. */
+    private boolean searchMoves(int minFreeCount, long startUs) {
+        ServerTraffic queued = new ServerTraffic(context);
+        for (int shard : context.state().membership.getActiveShards()) {
+            if (loads.getSingleOutgoingLoad(shard) != 0 || loads.getSingleIncomingLoad(shard) != 0) {
+                queued.addSent(shard, loads.getSingleOutgoingLoad(shard));
+                queued.addReceived(shard, loads.getSingleIncomingLoad(shard));
+            }
+        }
+        QueueLimit limit = new QueueLimit();
+        List<BalanceRound> rounds = createRounds(
                         loads.getRecentGrowthBytes(),
-                        shard -> isUsable(shard) && queued.getSentLoad(shard) < maxQueuedLoad,
+                        shard -> isUsable(shard) && limit.admitLoad(queued.getSentLoad(shard)),
                         shard -> isUsable(shard)
                                 && !opener.getRecipientHealth().isAvoided(shard)
-                                && queued.getReceivedLoad(shard) < maxQueuedLoad)
-                .forEachOrdered(round -> {
-                    boolean opened = true;
-                    while (opened && opener.getFreeSlotCount() >= minFreeCount) {
-                        int recipient = round.findRecipient();
-                        opened = recipient >= 0 && openBurst(round, recipient, queued) > 0 && slice.hasTimeLeft();
-                    }
-                });
+                                && limit.admitLoad(queued.getReceivedLoad(shard)))
+                .toList();
+        slice.restart(context.env().scheduler().getNowUs() - startUs);
+        int initialFreeCount = opener.getFreeSlotCount();
+        // Each search begins at the lowest limit, so it may not end before it has opened a move.
+        do {
+            rounds.forEach(round -> fillSlots(round, queued, minFreeCount));
+        } while (opener.getFreeSlotCount() >= minFreeCount
+                && (opener.getFreeSlotCount() == initialFreeCount || slice.hasTimeLeft())
+                && limit.raiseLimit());
+        return opener.getFreeSlotCount() < initialFreeCount;
+    }
+
+    private void fillSlots(BalanceRound round, ServerTraffic queued, int minFreeCount) {
+        round.restart();
+        boolean opened = true;
+        while (opened && opener.getFreeSlotCount() >= minFreeCount) {
+            int recipient = round.findRecipient();
+            opened = recipient >= 0 && openBurst(round, recipient, queued) > 0 && slice.hasTimeLeft();
+        }
     }
 
     private int openBurst(BalanceRound round, int recipient, ServerTraffic queued) {

@@ -66,14 +66,21 @@ public final class OperationRates {
         if (state.getMapVersion() != mapVersion
                 || state.getTopology().getChunkCount() != chunkCount
                 || state.copies.hasBalancerCopy()) {
+            // A sample would visit every shard, and the next tick of a rebalance would discard it.
             restart();
+            recordMap(state);
+        } else {
+            onTick(state);
         }
-        onTick(state);
+    }
+
+    private void recordMap(ClusterState state) {
+        mapVersion = state.getMapVersion();
+        chunkCount = state.getTopology().getChunkCount();
     }
 
     public void onTick(ClusterState state) {
-        mapVersion = state.getMapVersion();
-        chunkCount = state.getTopology().getChunkCount();
+        recordMap(state);
         if (scheduler.getNowMs() < nextSampleMs) {
             return;
         }

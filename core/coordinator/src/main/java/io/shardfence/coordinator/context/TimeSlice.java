@@ -4,9 +4,10 @@ import io.shardfence.protocol.env.Scheduler;
 
 /** Bounds a search for moves, because a stop that arrives meanwhile waits for its end. A later turn continues the search. */
 public final class TimeSlice {
-    private static final long DURATION_US = 1_000;
+    private static final long MIN_DURATION_US = 1_000;
 
     private final Scheduler scheduler;
+    private long durationUs = MIN_DURATION_US;
     private long deadlineUs = Long.MAX_VALUE;
 
     public TimeSlice(Scheduler scheduler) {
@@ -15,12 +16,18 @@ public final class TimeSlice {
 
     /** The time runs from the next call of {@link #hasTimeLeft}, which returns true, so every search makes progress. */
     public void restart() {
+        restart(0);
+    }
+
+    /** As {@link #restart()}, for a search whose preparation took {@code setupUs}. It may run as long, or it would mostly prepare. */
+    public void restart(long setupUs) {
+        durationUs = Math.max(MIN_DURATION_US, setupUs);
         deadlineUs = Long.MAX_VALUE;
     }
 
     public boolean hasTimeLeft() {
         long nowUs = scheduler.getNowUs();
-        deadlineUs = Math.min(deadlineUs, nowUs + DURATION_US);
+        deadlineUs = Math.min(deadlineUs, nowUs + durationUs);
         return nowUs < deadlineUs;
     }
 }

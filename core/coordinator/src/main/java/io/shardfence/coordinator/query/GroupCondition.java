@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.query;
 
+import java.util.function.Predicate;
 import io.shardfence.coordinator.placement.RebuildText;
 import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.wire.GroupProblem;
@@ -33,24 +34,31 @@ record GroupCondition(
     }
 
     int getUsableCount() {
-        return isServing()
-                ? (int) members.stream()
-                        .filter(member -> member.getVoter() && isUsable(member))
-                        .count()
-                : 0;
+        return isServing() ? countMembers(member -> member.getVoter() && isUsable(member)) : 0;
+    }
+
+    int getVoterCount() {
+        return countMembers(MemberHealth::getVoter);
+    }
+
+    /** A status asks this about every shard several times, so it creates no stream. */
+    private int countMembers(Predicate<MemberHealth> predicate) {
+        int count = 0;
+        for (int index = 0; index < members.size(); index++) {
+            count += predicate.test(members.get(index)) ? 1 : 0;
+        }
+        return count;
     }
 
     /** A member that is being rebuilt may complete a quorum, but is no spare, because it cannot lead. Nor is an
      * uncompared copy, because the loss of another replica could take the only right version of a row. */
     int getSpareCount() {
-        int spareCount = getUsableCount() - Groups.getQuorumSize(listVoters().size());
+        int spareCount = getUsableCount() - Groups.getQuorumSize(getVoterCount());
         if (spareCount > 0) {
             spareCount = Math.max(
                     0,
                     spareCount
-                            - (int) members.stream()
-                                    .filter(GroupCondition::isUncomparedVoter)
-                                    .count());
+                            - countMembers(GroupCondition::isUncomparedVoter));
         }
         if (spareCount > 0
                 && hasCutLink()
@@ -58,7 +66,7 @@ record GroupCondition(
             return 0;
         }
         int rebuildingCount =
-                (int) members.stream().filter(GroupCondition::isRebuildingVoter).count();
+                countMembers(GroupCondition::isRebuildingVoter);
         return spareCount < 0 && getUsableCount() > 0 ? Math.min(0, spareCount + rebuildingCount) : spareCount;
     }
 
@@ -67,13 +75,12 @@ record GroupCondition(
     }
 
     boolean hasUnusableMember() {
-        return !members.stream().allMatch(GroupCondition::isUsable);
+        return countMembers(GroupCondition::isUsable) < members.size();
     }
 
     /** Returns whether a usable voter does not hear another, so that they could not elect each other. */
     boolean hasCutLink() {
-        return members.stream()
-                .anyMatch(member -> listUnheardVoters(member).findAny().isPresent());
+        return countMembers(member -> member.getSuspectedMembersCount() > 0 && listUnheardVoters(member).findAny().isPresent()) > 0;
     }
 
     List<Integer> listVoters() {

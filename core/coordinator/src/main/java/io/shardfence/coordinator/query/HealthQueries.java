@@ -1,5 +1,8 @@
 package io.shardfence.coordinator.query;
 
+import io.shardfence.coordinator.context.QueryTask;
+import java.util.function.Function;
+import java.util.ArrayList;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.monitor.HealthProber;
 import io.shardfence.coordinator.placement.PlacementWarnings;
@@ -37,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 /** Judges the groups, for {@code status} from the recent heartbeats, and for the checks from a round of probes. */
 public record HealthQueries(LeaderContext context, HealthProber prober) {
     private static final int MAX_LISTED_PROBLEM_COUNT = 100;
+    static final int SHARDS_PER_STEP = 512;
 
     /** A smaller coordinator group has no spare replica by its operator's choice, and holds no rows. */
     private static final int MIN_REDUNDANT_VOTER_COUNT = 3;
@@ -47,10 +51,27 @@ public record HealthQueries(LeaderContext context, HealthProber prober) {
             ReplicaState.REPLICA_STATE_DISK_FULL,
             ReplicaState.REPLICA_STATE_SHUTTING_DOWN);
 
-    List<GroupCondition> assessShards() {
-        return context.state().getTopology().getShardsList().stream()
-                .map(this::assessRecently)
-                .toList();
+    /** Returns a task that assesses the shards in steps, and continues with the task that {@code next} creates from them. */
+    QueryTask assessShards(Function<List<GroupCondition>, QueryTask> next) {
+        return new QueryTask() {
+            private final List<GroupCondition> conditions = new ArrayList<>();
+            private @Nullable QueryTask nextTask;
+
+            @Override
+            public AdminReply.@Nullable Builder runStep() {
+                List<ShardInfo> shards = context.state().getTopology().getShardsList();
+                // Shards that were added after an earlier step are assessed too.
+                int end = Math.min(shards.size(), conditions.size() + SHARDS_PER_STEP);
+                while (conditions.size() < end) {
+                    conditions.add(assessRecently(shards.get(conditions.size())));
+                }
+                if (end < shards.size()) {
+                    return null;
+                }
+                nextTask = nextTask == null ? next.apply(conditions) : nextTask;
+                return nextTask.runStep();
+            }
+        };
     }
 
     GroupCondition assessCoordinators() {
@@ -142,7 +163,7 @@ public record HealthQueries(LeaderContext context, HealthProber prober) {
                     || group.hasUncomparedVoter();
         }
         ShardInfo shard = context.state().getTopology().getShards(group.group());
-        return group.members().stream()
+        return group.hasUnusableMember() && group.members().stream()
                 .anyMatch(member ->
                         member.getState() != ReplicaState.REPLICA_STATE_USABLE && !isInTransit(shard, member));
     }
@@ -222,14 +243,17 @@ public record HealthQueries(LeaderContext context, HealthProber prober) {
         if (leaderNode == 0 || (recent == null && !isNewLeader)) {
             return assessGroup(id, null);
         }
-        GroupHealth.Builder health =
-                Objects.requireNonNullElseGet(recent, () -> presumeQuorum(shard, leaderNode)).toBuilder();
+        GroupHealth health = recent != null ? recent : presumeQuorum(shard, leaderNode);
         // The heartbeat may come from a leader that has died since.
-        health.getMembersBuilderList().stream()
-                .filter(member ->
-                        member.getNode() != leaderNode && !context.liveness().isConnected(member.getNode()))
-                .forEach(member -> member.setState(ReplicaState.REPLICA_STATE_UNREACHABLE));
-        return assessGroup(id, health.build());
+        for (int index = 0; index < health.getMembersCount(); index++) {
+            MemberHealth member = health.getMembers(index);
+            if (member.getNode() != leaderNode && !context.liveness().isConnected(member.getNode())) {
+                health = health.toBuilder()
+                        .setMembers(index, member.toBuilder().setState(ReplicaState.REPLICA_STATE_UNREACHABLE))
+                        .build();
+            }
+        }
+        return assessGroup(id, health);
     }
 
     /** A new leader's first report precedes its next heartbeat. The report proves a quorum, but no spare replica. */
@@ -255,14 +279,17 @@ public record HealthQueries(LeaderContext context, HealthProber prober) {
                     .toList();
             return new GroupCondition(group, members, List.of(), "no leader reports");
         }
-        List<MemberHealth> voters =
-                health.getMembersList().stream().filter(MemberHealth::getVoter).toList();
-        long responsiveCount = voters.stream()
-                .filter(voter ->
-                        RESPONSIVE_STATES.contains(voter.getState()) || GroupCondition.isRebuildingVoter(voter))
-                .count();
+        int voterCount = 0;
+        int responsiveCount = 0;
+        for (MemberHealth member : health.getMembersList()) {
+            if (member.getVoter()) {
+                voterCount++;
+                boolean isResponsive = RESPONSIVE_STATES.contains(member.getState()) || GroupCondition.isRebuildingVoter(member);
+                responsiveCount += isResponsive ? 1 : 0;
+            }
+        }
         String outage = null;
-        if (responsiveCount < Groups.getQuorumSize(voters.size())) {
+        if (responsiveCount < Groups.getQuorumSize(voterCount)) {
             outage = "its leader has no quorum";
         } else if (group != Groups.COORDINATOR && isForming(group)) {
             outage = "it is forming";

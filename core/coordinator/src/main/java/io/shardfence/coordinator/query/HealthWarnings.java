@@ -125,7 +125,7 @@ record HealthWarnings(LeaderContext context, List<GroupCondition> groups) {
                 .filter(group -> group.group() != Groups.COORDINATOR
                         && group.isServing()
                         && group.commitWitnesses().isEmpty()
-                        && group.listVoters().size() == WITNESSED_REPLICA_COUNT
+                        && group.getVoterCount() == WITNESSED_REPLICA_COUNT
                         && context.liveness().findGroupHealth(group.group()) != null)
                 .map(GroupCondition::group)
                 .toList();

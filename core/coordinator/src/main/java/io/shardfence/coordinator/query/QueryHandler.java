@@ -46,11 +46,10 @@ public record QueryHandler(LeaderContext context, StatusQueries status, JobQueri
         AdminReply.Builder reply = AdminReply.newBuilder();
         return switch (request.getKindCase()) {
             case STATUS ->
-                () -> reply.setStatus(
-                        request.getStatus().getBrief()
-                                ? status.describeBriefStatus().build()
-                                : status.describeStatus());
-            case SHARDS -> () -> reply.setShards(status.describeShards());
+                request.getStatus().getBrief()
+                                ? () -> reply.setStatus(status.describeBriefStatus())
+                                : status.createStatusTask();
+            case SHARDS -> status.createShardsTask();
             case UPGRADE -> () -> reply.setUpgrade(new UpgradeQueries(context).describeUpgrade());
             case MOVES -> status.listMoves(request.getMoves());
             case JOB -> () -> findJob(request.getJob().getJob());

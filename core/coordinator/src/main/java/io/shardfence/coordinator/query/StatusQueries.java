@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.query;
 
+import java.util.ArrayList;
 import io.shardfence.coordinator.context.DailySchedule;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.context.QueryTask;
@@ -89,10 +90,43 @@ public record StatusQueries(
         return status;
     }
 
-    StatusReply describeStatus() {
+    /**
+     * In a large cluster, each part that visits all shards and follows from their reports has a step of its own. The holds,
+     * the moves and the jobs are read together in the last step.
+     */
+    QueryTask createStatusTask() {
+        StatusReply.Builder status = StatusReply.newBuilder();
+        return health.assessShards(shards -> {
+            Iterator<Runnable> parts = List.<Runnable>of(
+                            () -> status.addAllPlacementWarnings(new PlacementWarnings(context).describeWarnings()),
+                            () -> status.setScrub(new ScrubQueries(context).describeScrub()))
+                    .iterator();
+            return () -> {
+                while (parts.hasNext()) {
+                    parts.next().run();
+                    if (shards.size() > HealthQueries.SHARDS_PER_STEP) {
+                        return null;
+                    }
+                }
+                return AdminReply.newBuilder().setStatus(status.mergeFrom(describeStatus(shards)));
+            };
+        });
+    }
+
+    QueryTask createShardsTask() {
+        List<ShardSummary> summaries = new ArrayList<>();
+        return health.assessShards(conditions -> () -> {
+            int end = Math.min(conditions.size(), summaries.size() + HealthQueries.SHARDS_PER_STEP);
+            for (int shard = summaries.size(); shard < end; shard++) {
+                summaries.add(describeShard(context.state().getTopology().getShards(shard), conditions.get(shard)));
+            }
+            return end < conditions.size() ? null : AdminReply.newBuilder().setShards(describeShards(conditions, summaries));
+        });
+    }
+
+    private StatusReply describeStatus(List<GroupCondition> shards) {
         ClusterState state = context.state();
         Topology topology = state.getTopology();
-        List<GroupCondition> shards = health.assessShards();
         int servingCount = (int) shards.stream()
                 .filter(shard -> shard.isServing() && !state.restores.isUnfinished())
                 .count();
@@ -133,9 +167,7 @@ public record StatusQueries(
                 .setServingShardCount(servingCount)
                 .setUnavailableShardCount(unavailableCount)
                 .addAllProblems(health.describeProblems(impaired))
-                .setProblemCount(impaired.size())
-                .addAllPlacementWarnings(new PlacementWarnings(context).describeWarnings())
-                .setScrub(new ScrubQueries(context).describeScrub());
+                .setProblemCount(impaired.size());
         topology.getNodesList().stream()
                 .filter(node -> !context.liveness().isReachable(node.getId()))
                 .forEach(node -> status.addDownNodes(node.getName()));
@@ -151,18 +183,16 @@ public record StatusQueries(
         return status.build();
     }
 
-    ShardsReply describeShards() {
+    private ShardsReply describeShards(List<GroupCondition> conditions, List<ShardSummary> summaries) {
         Topology topology = context.state().getTopology();
         ShardsReply.Builder reply = ShardsReply.newBuilder()
-                .setSpareCoordinatorCount(health.assessCoordinators().getSpareCount());
-        List<GroupCondition> conditions = health.assessShards();
+                .setSpareCoordinatorCount(health.assessCoordinators().getSpareCount()).addAllShards(summaries);
         List<GroupCondition> groups = Stream.concat(Stream.of(health.assessCoordinators()), conditions.stream())
                 .toList();
         reply.setHealth(health.checkHealth(groups, false))
                 .setZoneDependentGroupCount(health.createWarnings(groups).countZoneDependentGroups());
         Int2IntLinkedOpenHashMap replicaCounts = new Int2IntLinkedOpenHashMap();
         for (ShardInfo shard : topology.getShardsList()) {
-            reply.addShards(describeShard(shard, conditions.get(shard.getId())));
             shard.getReplicasList().forEach(node -> replicaCounts.addTo(node, 1));
         }
         for (NodeInfo node : topology.getNodesList()) {

@@ -1,5 +1,10 @@
 package io.shardfence.coordinator.query;
 
+import io.shardfence.protocol.wire.ShardSummary;
+import io.shardfence.protocol.wire.ShardsQuery;
+import io.shardfence.protocol.wire.AdminRequest;
+import java.util.stream.IntStream;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -28,6 +33,23 @@ class ReplicaStatusTest {
         assertThat(status.getBalanced()).isFalse();
         assertThat(status.getPendingReplicaWorkList())
                 .anyMatch(text -> text.matches("the repair of server node-4 begins in [34] s unless it returns"));
+    }
+
+    @Test
+    void statusAndShardListCoverTheShardsOfEveryStep() {
+        int shardCount = 2 * HealthQueries.SHARDS_PER_STEP + 1;
+        CoordinatorCluster large = new CoordinatorCluster(IntStream.range(0, shardCount).map(shard -> 1).toArray());
+        large.shards.silentShards.addAll(List.of(100, shardCount - 1));
+        large.scheduler.runFor(4_000);
+
+        StatusReply status = large.getStatus();
+        List<ShardSummary> shards = large.runRequest(AdminRequest.newBuilder().setShards(ShardsQuery.getDefaultInstance()))
+                .getShards()
+                .getShardsList();
+
+        assertThat(status.getServingShardCount()).isEqualTo(shardCount - 2);
+        assertThat(status.hasScrub()).isTrue();
+        assertThat(shards).hasSize(shardCount).filteredOn(shard -> !shard.getAvailable()).extracting(ShardSummary::getShard).containsExactly(100, shardCount - 1);
     }
 
     @Test
