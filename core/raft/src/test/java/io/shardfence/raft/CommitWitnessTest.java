@@ -1,5 +1,6 @@
 package io.shardfence.raft;
 
+import io.shardfence.fakes.LinkProfile;
 import static io.shardfence.raft.TestCluster.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -125,6 +126,21 @@ class CommitWitnessTest {
 
         assertThat(cluster.getHistory(GROUP).getLastIndex() - firstIndex).isGreaterThan(900);
         assertThat(requests).hasSizeBetween(4, 10);
+    }
+
+    @Test
+    void jitterOfAllLinksMakesFewCommitsAskTheWitnesses() {
+        cluster.network.setDefaultProfile(LinkProfile.LAN.withDelayUs(1_000, 8_000));
+        cluster.startLoad(GROUP, 50);
+        cluster.scheduler.runFor(5_000);
+        List<RaftMessage> requests =
+                cluster.recordMessages((sender, receiver, message) -> receiver == 4 && message.hasWitnessRequest());
+        long firstIndex = cluster.getHistory(GROUP).getLastIndex();
+
+        cluster.scheduler.runFor(10_000);
+
+        assertThat(cluster.getHistory(GROUP).getLastIndex() - firstIndex).isGreaterThan(190);
+        assertThat(requests).hasSizeLessThan(60);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.shardfence.raft;
 
+import io.shardfence.protocol.wire.RaftBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.protocol.env.Lane;
@@ -31,6 +32,28 @@ class ReplicationTest {
 
         cluster.waitUntil(() -> proposal.applied);
         assertThat(appends).as("a slow disk causes no retransmission").hasSize(2);
+    }
+
+    @Test
+    void commitIndexOfAnOccasionalWriteSharesTheBatchOfAHeartbeat() {
+        TestCluster cluster = TestCluster.createFormed(3);
+        cluster.scheduler.runFor(2_000);
+        List<RaftBatch> emptyAppends = new ArrayList<>();
+        cluster.network.addFilter((sender, receiver, lane, envelope) -> {
+            if (envelope.getRaft().getMessagesList().stream()
+                    .anyMatch(message -> message.hasAppend() && message.getAppend().getPayloadsCount() == 0 && !message.hasRetention())) {
+                emptyAppends.add(envelope.getRaft());
+            }
+            return true;
+        });
+
+        for (int count = 0; count < 10; count++) {
+            cluster.getMachine(1).proposeCommand(16);
+            cluster.scheduler.runFor(130);
+            assertThat(cluster.getMachine(2).digest).isEqualTo(cluster.getMachine(1).digest);
+        }
+
+        assertThat(emptyAppends).isNotEmpty().allMatch(RaftBatch::hasHeartbeat);
     }
 
     @Test

@@ -22,7 +22,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WitnessReplicator {
     /** A healthy last voter usually acknowledges within this time, so most commits involve no witness. */
-    private static final long HEDGE_DELAY_MS = 2;
+    private static final long MIN_HEDGE_DELAY_MS = 2;
+
+    private static final long MAX_HEDGE_DELAY_MS = 20;
+    /** The weight of a new sample in {@link #replyDelayMs}. */
+    private static final double SMOOTHING_FACTOR = 0.25;
 
     private static final long SILENCE_TIMEOUT_MS = 3_000;
 
@@ -38,6 +42,15 @@ public final class WitnessReplicator {
     private long sentReadSequence;
     private boolean isHedgeScheduled;
     private boolean isVoterLate;
+
+    /** The time of the oldest request since the last reply of any witness, or -1. */
+    private long requestTimeMs = -1;
+
+    /**
+     * The smoothed time until the first witness replies. The last voter gets as long, because asking the witnesses would be no
+     * faster. On busy machines a fixed delay made most commits ask them. See journal/decisions/packets-per-write.md.
+     */
+    private double replyDelayMs;
 
     WitnessReplicator(Leader leader, ReplicationGroup group, HostContext host) {
         this.leader = leader;
@@ -87,7 +100,7 @@ public final class WitnessReplicator {
             sendToWitnesses();
         } else if (!isHedgeScheduled) {
             isHedgeScheduled = true;
-            host.scheduler.schedule(HEDGE_DELAY_MS, () -> onHedgeTimeout(index, readSequence));
+            host.scheduler.schedule(Math.max(MIN_HEDGE_DELAY_MS, (long) replyDelayMs), () -> onHedgeTimeout(index, readSequence));
         }
     }
 
@@ -136,6 +149,11 @@ public final class WitnessReplicator {
             // replaces it.
             group.campaignAboveTerm(group.getTerm() + 1);
             return;
+        }
+        if (requestTimeMs >= 0) {
+            long sampleMs = Math.min(MAX_HEDGE_DELAY_MS, host.scheduler.getNowMs() - requestTimeMs);
+            replyDelayMs += SMOOTHING_FACTOR * ((double) sampleMs - replyDelayMs);
+            requestTimeMs = -1;
         }
         witness.isAwaited = false;
         witness.hasReplied = true;
@@ -216,6 +234,9 @@ public final class WitnessReplicator {
     }
 
     private void sendRequest(Collection<Integer> nodes) {
+        if (requestTimeMs < 0 && !nodes.isEmpty()) {
+            requestTimeMs = host.scheduler.getNowMs();
+        }
         for (int node : nodes) {
             Witness witness = getWitness(node);
             witness.isAwaited = true;
