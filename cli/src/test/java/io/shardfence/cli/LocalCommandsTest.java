@@ -69,6 +69,17 @@ class LocalCommandsTest {
     }
 
     @Test
+    void upBootstrapsADirectoryThatInitHasWritten() {
+        String basePort = String.valueOf(Ports.findFreeRange(33));
+        Cli.runCommand("init", "--dir", directory.toString(), "--hosts", "127.0.0.1", "--replicas", "1", "--base-port", basePort)
+                .expectExitCode(0);
+
+        runLocal("up").expectExitCode(0);
+
+        assertThat(runLocal("nodes").parseJson()).hasSize(2).noneMatch(node -> node.get("pid").isNull());
+    }
+
+    @Test
     void portClashFailsAndLeavesNoCluster() throws IOException {
         int basePort = Ports.findFreeRange(5);
         try (ServerSocket conflictingSocket = new ServerSocket(basePort + 4, 1, InetAddress.getLoopbackAddress())) {

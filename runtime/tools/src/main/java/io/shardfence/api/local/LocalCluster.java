@@ -67,6 +67,9 @@ public final class LocalCluster {
             createFiles(directory, options);
         }
         LocalCluster cluster = new LocalCluster(directory);
+        if (!isNew && !cluster.hasEverStarted()) {
+            createBootstrapMarker(directory);
+        }
         try {
             cluster.runStartup(cluster::startMembers);
         } catch (LocalClusterException e) {
@@ -151,13 +154,22 @@ public final class LocalCluster {
             throw new ConfigException(directory + " has a '" + DATA_DIRECTORY + "' entry but no " + CLUSTER_FILE
                     + "; restore that file or choose another directory");
         }
+        createBootstrapMarker(directory);
+        file.save();
+    }
+
+    private static void createBootstrapMarker(Path directory) {
         try {
             Files.createDirectories(directory);
             Files.write(directory.resolve(BOOTSTRAP_MARKER), new byte[0]);
         } catch (IOException e) {
             throw new ConfigException("cannot create a cluster in " + directory + ": " + e, e);
         }
-        file.save();
+    }
+
+    /** Returns false for a directory as {@code init} writes it. The logs also reveal a cluster that has lost all its disks. */
+    private boolean hasEverStarted() {
+        return Files.exists(directory.resolve(LOG_DIRECTORY)) || getNodes().stream().anyMatch(node -> Files.exists(node.dataDirectory()));
     }
 
     /** Only the coordinators know whether a leaving node has left, and their quorum may need a leaving coordinator. */
