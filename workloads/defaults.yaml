@@ -35,6 +35,7 @@ phase_defaults:
   fault_interval: 3s
   stops: 0
   stop_interval: 0s
+  stops_per_ownership_check: 1
   aborts: 0
   backups: 0
   cuts: 0

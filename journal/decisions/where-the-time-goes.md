@@ -57,6 +57,9 @@ A search that opened no move was repeated for each of its queue limits, and afte
 |---|---|
 | 1 | The leader's machine lost half of its time to other tenants, during the preload. |
 | 1 | It followed the start of a profiler in the leader by about a second. |
-| 10 | At the end of the rebalance the searches and five `status` queries a second saturated each leader. Its round trips rose to between 290 and 440 ms, so it judged its network slow and handed over, or its followers timed out. |
+| 10 | At the end of the rebalance the searches and the queries saturated each leader. Its round trips rose to between 290 and 440 ms, so it judged its network slow and handed over, or its followers timed out. |
+
+The measurement itself caused most of those queries. The sampler scraped all five coordinators each second, for which the leader built five `status` and five `shard list` replies, and the load machines asked for five more. That
+used up the half of the thread that queries may take, also in an idle cluster, so no query was answered within 0.7 s. The first guess for that, a fault in the brief status, could not be reproduced. Later runs send about two such queries a second.
 
 The shards had 476 during the rebalance. They were not traced singly.

@@ -92,7 +92,7 @@ def run_phases(machine: Machine, options: Namespace) -> None:
 
 
 def set_faults(machine: Machine, options: Namespace) -> None:
-    """From now on, injects a fault into the coordinators' leader every 3 s. The kinds take turns every 30 s."""
+    """From now on, injects a fault into the coordinators' leader every 3 s. The kinds take turns every 15 s."""
     machine.end_process("inject", signal.SIGTERM)
     if options.kinds != ["none"]:
         machine.start_stage("inject", *options.kinds)
@@ -167,7 +167,7 @@ def parse_options() -> Namespace:
     add_stage("check", check_load, "loader")
     stage = add_stage("phases", run_phases, "operator")
     stage.add_argument("names", nargs="+", choices=PHASES)
-    stage.add_argument("--duration", type=int, default=20, help="the seconds of `stopped` and `commands`")
+    stage.add_argument("--duration", type=int, default=20, help="the seconds of `stopped`, `stops` and `commands`")
     stage.add_argument("--timeout", type=int, default=300, help="the seconds after which another phase fails")
     for stage in add_stage("faults", set_faults, "coordinator"), add_stage("inject", inject_faults, "coordinator"):
         stage.add_argument("kinds", nargs="+", choices=faults.FAULT_KINDS)

@@ -8,7 +8,7 @@ from machines.machine import Machine, sleep_until
 FAULT_KINDS = ["none", "step-down", "kill", "pause"]
 FAULT_INTERVAL_S = 3
 """That of `shardfence bench`, which aims its commands at the same multiples."""
-BLOCK_S = 30
+BLOCK_S = 15
 LOOKUP_LEAD_S = 0.3
 
 

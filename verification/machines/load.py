@@ -48,8 +48,12 @@ def finish_loader(machine: Machine) -> Json:
     return wait_for_bench(machine)
 
 
-def run_commands(machine: Machine, duration_s: int) -> Json:
-    """Sends stops and aborts, a third of them at the times of faults, and a few writes to the chunks that move."""
+def run_commands(machine: Machine, duration_s: int, is_periodic: bool) -> Json:
+    """Sends a few writes to the chunks that move, and either frequent stops, or stops and aborts of which a third meet a fault."""
     phase = {"name": "commands", "fault": "external", "duration": f"{duration_s}s", "write_rate": 200, "moving_fraction": 1}
-    start_bench(machine, {"keys": 1}, phase | {"stops": duration_s * 7 // 10, "aborts": duration_s * 2 // 10})
+    if is_periodic:
+        phase |= {"stop_interval": "0.31s", "stops_per_ownership_check": 20}
+    else:
+        phase |= {"stops": duration_s // 3, "aborts": duration_s // 3, "stops_per_ownership_check": 4}
+    start_bench(machine, {"keys": 1}, phase)
     return wait_for_bench(machine)

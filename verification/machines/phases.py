@@ -6,6 +6,7 @@ import time
 import uuid
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from functools import partial
 from typing import Any
 
 from blackbox.record import Json
@@ -54,7 +55,7 @@ class Operator:
         return self.send_request("/v1/status")
 
     def wait_for_status(self, description: str, condition: Callable[[Json], object]) -> None:
-        wait_until(description, lambda: condition(self.get_status()), self.timeout_s, 0.5)
+        wait_until(description, lambda: condition(self.get_status()), self.timeout_s, 1)
 
     @contextmanager
     def release_holds(self) -> Iterator[None]:
@@ -146,10 +147,10 @@ class Operator:
             self.send_command(f"/v1/jobs/{job}/abort")
             return {"abort_ms": round((time.monotonic() - start_s) * 1000), "state": self.get_job_state(job)}
 
-    def run_commands(self) -> Json:
+    def run_commands(self, is_periodic: bool = False) -> Json:
         self.remove_rules()
         with self.release_holds():
-            return run_commands(self.machine, self.duration_s)
+            return run_commands(self.machine, self.duration_s, is_periodic)
 
     def run_backup(self) -> Json:
         return {"output": self.run_cli("backup", "--repository", REPOSITORY)}
@@ -183,6 +184,7 @@ PHASES: dict[str, Callable[[Operator], Json | None]] = {
     "rebalance": Operator.run_rebalance,
     "abort": Operator.run_abort,
     "reshard": Operator.run_reshard,
+    "stops": partial(Operator.run_commands, is_periodic=True),
     "commands": Operator.run_commands,
     "backup": Operator.run_backup,
     "verify": Operator.run_verify,

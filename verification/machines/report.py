@@ -159,7 +159,7 @@ def format_commands(results: Results) -> Iterable[list[object]]:
     for kind in filter(commands_by_kind.__contains__, FAULT_KINDS):
         commands = sorted(commands_by_kind[kind], key=lambda command: command["ms"])
         abort_count = sum(command["type"] == "abort" for command in commands)
-        latencies = " / ".join(f"{get_percentile(commands, fraction)['ms']:.0f}" for fraction in (0.5, 0.9, 1))
+        latencies = " / ".join(f"{get_percentile(commands, fraction)['ms']:.0f}" for fraction in (0.5, 0.9, 0.99, 1))
         full_count = sum(command["move_count"] >= FULL_MOVE_COUNT for command in commands)
         yield [kind, f"{len(commands) - abort_count}, {abort_count}", full_count, latencies, commands[-1]["id"]]
 
@@ -183,5 +183,5 @@ def print_report(options: Namespace) -> None:
     print_table("The last servers", "Phase | Compared with the median server", (phase.format_tail() for phase in jobs))
     header = "Phase | Writes/s | p50 / p99 / max, ms | Failed operations | Coordinator terms, faults | Shard elections"
     print_table("Users", header, (phase.format_writes() for phase in phases))
-    header = f"Fault | Stops, aborts | Beside {FULL_MOVE_COUNT} moves or more | p50 / p90 / max, ms | The slowest"
+    header = f"Fault | Stops, aborts | Beside {FULL_MOVE_COUNT} moves or more | p50 / p90 / p99 / max, ms | The slowest"
     print_table("Time to safe", header, format_commands(results))

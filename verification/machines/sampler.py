@@ -59,7 +59,8 @@ def read_process_counters(pid: int) -> dict[str, int]:
 
 
 def read_node_metrics(machine: Machine) -> dict[str, int]:
-    if not machine.node:
+    """A scrape of a coordinator would make its leader describe every shard, which is too costly for each second."""
+    if not machine.node or machine.role != "server":
         return {}
     text = machine.http.exchange_bytes(machine.node, "/metrics", None, 0.8, None)[1].decode()
     return {re.sub(r'\{\w+="(.*)"\}', r":\1", name): round(float(value)) for name, value in METRIC_PATTERN.findall(text)}

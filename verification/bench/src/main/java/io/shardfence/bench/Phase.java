@@ -25,6 +25,7 @@ record Phase(
         Duration faultInterval,
         int stops,
         Duration stopInterval,
+        int stopsPerOwnershipCheck,
         int aborts,
         int backups,
         int cuts,
@@ -52,6 +53,7 @@ record Phase(
         Workload.checkRange("moving_fraction", movingFraction, 0, 1);
         Workload.checkRange("fault_interval in seconds", faultInterval.toMillis() / 1e3, 1, 3_600);
         Workload.checkRange("stops", stops, 0, 100_000);
+        Workload.checkRange("stops_per_ownership_check", stopsPerOwnershipCheck, 1, 100_000);
         Workload.checkRange("aborts", aborts, 0, 100_000);
         Workload.checkRange("backups", backups, 0, 100);
         Workload.checkRange("cuts", cuts, 0, 100);

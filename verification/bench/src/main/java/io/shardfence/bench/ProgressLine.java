@@ -38,6 +38,11 @@ final class ProgressLine {
                         .sum());
         lastWriteCount = writeCount;
         lastPrintNs = RunClock.getNowNs();
+        // A status visits every shard, so one loader's queries are enough.
+        if (!run.share().isOperator()) {
+            run.progress().accept(loadText);
+            return;
+        }
         if (!pendingStatus.isDone()) {
             run.progress().accept(loadText + "; the coordinator has not answered");
             return;
