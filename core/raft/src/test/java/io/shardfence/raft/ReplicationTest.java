@@ -36,8 +36,11 @@ class ReplicationTest {
 
     @Test
     void commitIndexOfAnOccasionalWriteSharesTheBatchOfAHeartbeat() {
-        TestCluster cluster = TestCluster.createFormed(3);
+        int shard = 0;
+        TestCluster cluster = new TestCluster(1, 3, RaftOptions.DEFAULT);
+        cluster.bootstrapGroup(shard, List.of(1, 2, 3));
         cluster.scheduler.runFor(2_000);
+        DigestMachine leader = cluster.findLeader(shard).getMachine(shard);
         List<RaftBatch> emptyAppends = new ArrayList<>();
         cluster.network.addFilter((sender, receiver, lane, envelope) -> {
             if (envelope.getRaft().getMessagesList().stream()
@@ -48,9 +51,10 @@ class ReplicationTest {
         });
 
         for (int count = 0; count < 10; count++) {
-            cluster.getMachine(1).proposeCommand(16);
+            DigestMachine.Proposal proposal = leader.proposeCommand(16);
             cluster.scheduler.runFor(130);
-            assertThat(cluster.getMachine(2).digest).isEqualTo(cluster.getMachine(1).digest);
+            assertThat(proposal.applied).isTrue();
+            assertThat(cluster.nodes.values()).allMatch(node -> node.getMachine(shard).digest == leader.digest);
         }
 
         assertThat(emptyAppends).isNotEmpty().allMatch(RaftBatch::hasHeartbeat);
