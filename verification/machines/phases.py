@@ -44,7 +44,7 @@ class Operator:
         return self.send_request(path, {"id": uuid.uuid4().hex, **fields})
 
     def run_cli(self, *arguments: str) -> Any:
-        command = [str(self.machine.launcher), *arguments, "--json", "--timeout", f"{self.timeout_s // 2}s"]
+        command = [str(self.machine.launcher), *arguments, "--json"]
         environment = self.machine.get_environment()
         process = subprocess.run(command, check=False, capture_output=True, text=True, env=environment, timeout=self.timeout_s)
         if process.returncode != 0:
@@ -158,6 +158,12 @@ class Operator:
     def run_verify(self) -> Json:
         return {"output": self.run_cli("verify", "--new", "--repository", REPOSITORY)}
 
+    def run_merge(self) -> Json:
+        return {"output": self.run_cli("backup", "merge", "--all", "--repository", REPOSITORY)}
+
+    def run_prune(self) -> Json:
+        return {"output": self.run_cli("backup", "prune", "--keep", "1", "--repository", REPOSITORY)}
+
     def run_restore(self) -> Json:
         return {"output": self.run_cli("restore", "--repository", REPOSITORY)}
 
@@ -188,6 +194,8 @@ PHASES: dict[str, Callable[[Operator], Json | None]] = {
     "commands": Operator.run_commands,
     "backup": Operator.run_backup,
     "verify": Operator.run_verify,
+    "merge": Operator.run_merge,
+    "prune": Operator.run_prune,
     "repair": Operator.run_repair,
     "restore": Operator.run_restore,
     "history": Operator.record_history,

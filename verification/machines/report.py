@@ -1,5 +1,6 @@
 """Prints, as Markdown tables, how long each phase took, what the machines did meanwhile, and what users saw."""
 
+import math
 import statistics
 from argparse import Namespace
 from collections import Counter, defaultdict
@@ -15,7 +16,7 @@ MIB = 1 << 20
 PROGRESS_PREFIXES = "table_sent", "table_received", "background_bytes"
 FINISHED_SHARE = 0.98
 """A server has finished when it has done this share of its bytes: the rest is the scrub's and the compactions'."""
-JOB_PHASES = "rebalance", "reshard", "backup", "verify", "repair", "restore"
+JOB_PHASES = "rebalance", "reshard", "backup", "repair", "restore"
 FULL_MOVE_COUNT = 200
 
 
@@ -68,7 +69,7 @@ class PhaseReport:
         return self.end_s - self.start_s
 
     def get_hardware_mib_per_s(self, role: str) -> float:
-        limits = self.results.select_events(role, "limits")
+        limits = self.results.select_events(role, "limits") or [{"link_mib_per_s": math.nan, "disk_mib_per_s": math.nan}]
         return float(statistics.median(min(limit["link_mib_per_s"], limit["disk_mib_per_s"]) for limit in limits))
 
     def compute_limit_s(self) -> float:

@@ -71,12 +71,23 @@ class LocalCommandsTest {
     @Test
     void upBootstrapsADirectoryThatInitHasWritten() {
         String basePort = String.valueOf(Ports.findFreeRange(33));
-        Cli.runCommand("init", "--dir", directory.toString(), "--hosts", "127.0.0.1", "--replicas", "1", "--base-port", basePort)
+        Cli.runCommand(
+                        "init",
+                        "--dir",
+                        directory.toString(),
+                        "--hosts",
+                        "127.0.0.1",
+                        "--replicas",
+                        "1",
+                        "--base-port",
+                        basePort)
                 .expectExitCode(0);
 
         runLocal("up").expectExitCode(0);
 
-        assertThat(runLocal("nodes").parseJson()).hasSize(2).noneMatch(node -> node.get("pid").isNull());
+        assertThat(runLocal("nodes").parseJson())
+                .hasSize(2)
+                .noneMatch(node -> node.get("pid").isNull());
     }
 
     @Test

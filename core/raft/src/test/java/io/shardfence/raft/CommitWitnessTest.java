@@ -1,10 +1,10 @@
 package io.shardfence.raft;
 
-import io.shardfence.fakes.LinkProfile;
 import static io.shardfence.raft.TestCluster.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.fakes.FakeDisk;
+import io.shardfence.fakes.LinkProfile;
 import io.shardfence.protocol.wire.RaftMessage;
 import io.shardfence.protocol.wire.WaitingReplica;
 import io.shardfence.raft.replication.Leader;

@@ -1,9 +1,9 @@
 package io.shardfence.raft;
 
-import io.shardfence.protocol.wire.RaftBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.protocol.env.Lane;
+import io.shardfence.protocol.wire.RaftBatch;
 import io.shardfence.protocol.wire.RaftMessage;
 import io.shardfence.raft.log.LeadershipIds;
 import java.util.ArrayList;
@@ -44,7 +44,9 @@ class ReplicationTest {
         List<RaftBatch> emptyAppends = new ArrayList<>();
         cluster.network.addFilter((sender, receiver, lane, envelope) -> {
             if (envelope.getRaft().getMessagesList().stream()
-                    .anyMatch(message -> message.hasAppend() && message.getAppend().getPayloadsCount() == 0 && !message.hasRetention())) {
+                    .anyMatch(message -> message.hasAppend()
+                            && message.getAppend().getPayloadsCount() == 0
+                            && !message.hasRetention())) {
                 emptyAppends.add(envelope.getRaft());
             }
             return true;

@@ -1,6 +1,5 @@
 package io.shardfence.coordinator.balance;
 
-import java.util.PriorityQueue;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.move.ShardLoads;
 import io.shardfence.coordinator.space.DiskSpace;
@@ -8,6 +7,7 @@ import io.shardfence.coordinator.state.ChunkMap;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.PriorityQueue;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
@@ -55,7 +55,8 @@ final class BalanceRound {
     }
 
     private record Recipient(long load, int index) {
-        static final Comparator<Recipient> ORDER = Comparator.comparingLong(Recipient::load).thenComparingInt(Recipient::index);
+        static final Comparator<Recipient> ORDER =
+                Comparator.comparingLong(Recipient::load).thenComparingInt(Recipient::index);
     }
 
     BalanceRound(

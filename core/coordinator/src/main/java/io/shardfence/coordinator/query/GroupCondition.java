@@ -1,6 +1,5 @@
 package io.shardfence.coordinator.query;
 
-import java.util.function.Predicate;
 import io.shardfence.coordinator.placement.RebuildText;
 import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.wire.GroupProblem;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,18 +55,14 @@ record GroupCondition(
     int getSpareCount() {
         int spareCount = getUsableCount() - Groups.getQuorumSize(getVoterCount());
         if (spareCount > 0) {
-            spareCount = Math.max(
-                    0,
-                    spareCount
-                            - countMembers(GroupCondition::isUncomparedVoter));
+            spareCount = Math.max(0, spareCount - countMembers(GroupCondition::isUncomparedVoter));
         }
         if (spareCount > 0
                 && hasCutLink()
                 && !listVoters().stream().allMatch(voter -> hasQuorumWithout(List.of(voter), listVoters()))) {
             return 0;
         }
-        int rebuildingCount =
-                countMembers(GroupCondition::isRebuildingVoter);
+        int rebuildingCount = countMembers(GroupCondition::isRebuildingVoter);
         return spareCount < 0 && getUsableCount() > 0 ? Math.min(0, spareCount + rebuildingCount) : spareCount;
     }
 
@@ -80,7 +76,9 @@ record GroupCondition(
 
     /** Returns whether a usable voter does not hear another, so that they could not elect each other. */
     boolean hasCutLink() {
-        return countMembers(member -> member.getSuspectedMembersCount() > 0 && listUnheardVoters(member).findAny().isPresent()) > 0;
+        return countMembers(member -> member.getSuspectedMembersCount() > 0
+                        && listUnheardVoters(member).findAny().isPresent())
+                > 0;
     }
 
     List<Integer> listVoters() {

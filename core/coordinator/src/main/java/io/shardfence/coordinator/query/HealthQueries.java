@@ -1,9 +1,7 @@
 package io.shardfence.coordinator.query;
 
-import io.shardfence.coordinator.context.QueryTask;
-import java.util.function.Function;
-import java.util.ArrayList;
 import io.shardfence.coordinator.context.LeaderContext;
+import io.shardfence.coordinator.context.QueryTask;
 import io.shardfence.coordinator.monitor.HealthProber;
 import io.shardfence.coordinator.placement.PlacementWarnings;
 import io.shardfence.coordinator.state.ClusterState;
@@ -25,14 +23,15 @@ import io.shardfence.protocol.wire.ReplicaState;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.ShardStatus;
 import io.shardfence.protocol.wire.Topology;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -163,9 +162,10 @@ public record HealthQueries(LeaderContext context, HealthProber prober) {
                     || group.hasUncomparedVoter();
         }
         ShardInfo shard = context.state().getTopology().getShards(group.group());
-        return group.hasUnusableMember() && group.members().stream()
-                .anyMatch(member ->
-                        member.getState() != ReplicaState.REPLICA_STATE_USABLE && !isInTransit(shard, member));
+        return group.hasUnusableMember()
+                && group.members().stream()
+                        .anyMatch(member ->
+                                member.getState() != ReplicaState.REPLICA_STATE_USABLE && !isInTransit(shard, member));
     }
 
     private boolean isInTransit(ShardInfo shard, MemberHealth member) {
@@ -284,7 +284,8 @@ public record HealthQueries(LeaderContext context, HealthProber prober) {
         for (MemberHealth member : health.getMembersList()) {
             if (member.getVoter()) {
                 voterCount++;
-                boolean isResponsive = RESPONSIVE_STATES.contains(member.getState()) || GroupCondition.isRebuildingVoter(member);
+                boolean isResponsive =
+                        RESPONSIVE_STATES.contains(member.getState()) || GroupCondition.isRebuildingVoter(member);
                 responsiveCount += isResponsive ? 1 : 0;
             }
         }

@@ -47,8 +47,8 @@ public record QueryHandler(LeaderContext context, StatusQueries status, JobQueri
         return switch (request.getKindCase()) {
             case STATUS ->
                 request.getStatus().getBrief()
-                                ? () -> reply.setStatus(status.describeBriefStatus())
-                                : status.createStatusTask();
+                        ? () -> reply.setStatus(status.describeBriefStatus())
+                        : status.createStatusTask();
             case SHARDS -> status.createShardsTask();
             case UPGRADE -> () -> reply.setUpgrade(new UpgradeQueries(context).describeUpgrade());
             case MOVES -> status.listMoves(request.getMoves());

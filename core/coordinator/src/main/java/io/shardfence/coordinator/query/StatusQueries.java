@@ -1,6 +1,5 @@
 package io.shardfence.coordinator.query;
 
-import java.util.ArrayList;
 import io.shardfence.coordinator.context.DailySchedule;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.context.QueryTask;
@@ -40,6 +39,7 @@ import io.shardfence.protocol.wire.ShardsReply;
 import io.shardfence.protocol.wire.StatusReply;
 import io.shardfence.protocol.wire.Topology;
 import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -120,7 +120,9 @@ public record StatusQueries(
             for (int shard = summaries.size(); shard < end; shard++) {
                 summaries.add(describeShard(context.state().getTopology().getShards(shard), conditions.get(shard)));
             }
-            return end < conditions.size() ? null : AdminReply.newBuilder().setShards(describeShards(conditions, summaries));
+            return end < conditions.size()
+                    ? null
+                    : AdminReply.newBuilder().setShards(describeShards(conditions, summaries));
         });
     }
 
@@ -186,7 +188,8 @@ public record StatusQueries(
     private ShardsReply describeShards(List<GroupCondition> conditions, List<ShardSummary> summaries) {
         Topology topology = context.state().getTopology();
         ShardsReply.Builder reply = ShardsReply.newBuilder()
-                .setSpareCoordinatorCount(health.assessCoordinators().getSpareCount()).addAllShards(summaries);
+                .setSpareCoordinatorCount(health.assessCoordinators().getSpareCount())
+                .addAllShards(summaries);
         List<GroupCondition> groups = Stream.concat(Stream.of(health.assessCoordinators()), conditions.stream())
                 .toList();
         reply.setHealth(health.checkHealth(groups, false))

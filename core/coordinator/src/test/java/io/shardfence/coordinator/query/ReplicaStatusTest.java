@@ -1,21 +1,21 @@
 package io.shardfence.coordinator.query;
 
-import io.shardfence.protocol.wire.ShardSummary;
-import io.shardfence.protocol.wire.ShardsQuery;
-import io.shardfence.protocol.wire.AdminRequest;
-import java.util.stream.IntStream;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.shardfence.coordinator.fixture.CoordinatorCluster;
 import io.shardfence.coordinator.fixture.FullClusters;
 import io.shardfence.fakes.Commands;
+import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.Forecast;
 import io.shardfence.protocol.wire.JobState;
 import io.shardfence.protocol.wire.Severity;
+import io.shardfence.protocol.wire.ShardSummary;
+import io.shardfence.protocol.wire.ShardsQuery;
 import io.shardfence.protocol.wire.StatusReply;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ReplicaStatusTest {
@@ -38,18 +38,24 @@ class ReplicaStatusTest {
     @Test
     void statusAndShardListCoverTheShardsOfEveryStep() {
         int shardCount = 2 * HealthQueries.SHARDS_PER_STEP + 1;
-        CoordinatorCluster large = new CoordinatorCluster(IntStream.range(0, shardCount).map(shard -> 1).toArray());
+        CoordinatorCluster large = new CoordinatorCluster(
+                IntStream.range(0, shardCount).map(shard -> 1).toArray());
         large.shards.silentShards.addAll(List.of(100, shardCount - 1));
         large.scheduler.runFor(4_000);
 
         StatusReply status = large.getStatus();
-        List<ShardSummary> shards = large.runRequest(AdminRequest.newBuilder().setShards(ShardsQuery.getDefaultInstance()))
+        List<ShardSummary> shards = large.runRequest(
+                        AdminRequest.newBuilder().setShards(ShardsQuery.getDefaultInstance()))
                 .getShards()
                 .getShardsList();
 
         assertThat(status.getServingShardCount()).isEqualTo(shardCount - 2);
         assertThat(status.hasScrub()).isTrue();
-        assertThat(shards).hasSize(shardCount).filteredOn(shard -> !shard.getAvailable()).extracting(ShardSummary::getShard).containsExactly(100, shardCount - 1);
+        assertThat(shards)
+                .hasSize(shardCount)
+                .filteredOn(shard -> !shard.getAvailable())
+                .extracting(ShardSummary::getShard)
+                .containsExactly(100, shardCount - 1);
     }
 
     @Test

@@ -1,8 +1,8 @@
 package io.shardfence.raft.replication;
 
-import io.shardfence.protocol.env.Lane;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Groups;
+import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.RaftAppend;
 import io.shardfence.protocol.wire.RaftAppendReply;
 import io.shardfence.protocol.wire.RaftMessage;

@@ -100,7 +100,8 @@ public final class WitnessReplicator {
             sendToWitnesses();
         } else if (!isHedgeScheduled) {
             isHedgeScheduled = true;
-            host.scheduler.schedule(Math.max(MIN_HEDGE_DELAY_MS, (long) replyDelayMs), () -> onHedgeTimeout(index, readSequence));
+            host.scheduler.schedule(
+                    Math.max(MIN_HEDGE_DELAY_MS, (long) replyDelayMs), () -> onHedgeTimeout(index, readSequence));
         }
     }
 

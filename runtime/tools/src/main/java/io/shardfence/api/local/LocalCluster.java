@@ -169,7 +169,8 @@ public final class LocalCluster {
 
     /** Returns false for a directory as {@code init} writes it. The logs also reveal a cluster that has lost all its disks. */
     private boolean hasEverStarted() {
-        return Files.exists(directory.resolve(LOG_DIRECTORY)) || getNodes().stream().anyMatch(node -> Files.exists(node.dataDirectory()));
+        return Files.exists(directory.resolve(LOG_DIRECTORY))
+                || getNodes().stream().anyMatch(node -> Files.exists(node.dataDirectory()));
     }
 
     /** Only the coordinators know whether a leaving node has left, and their quorum may need a leaving coordinator. */

@@ -1,0 +1,32 @@
+# Packets for each write
+
+## Problem
+
+On [400 one-core servers](where-the-time-goes.md), 150 writes a second for each server took 60% of its core, two thirds of that in the kernel and the virtual network. A server sent 590 packets a second when idle, and
+1,990 under that load: nine for each write, where two appends, two acknowledgements and a reply make five. On one server's sockets, 40% of the segments were bare TCP acknowledgements, and about a quarter went to or came from commit witnesses.
+
+**Question for 12 machines:** how many packets does each change below save? On one machine the last voter is almost never late, so only separate machines show it.
+
+## Changes
+
+| Change | Idea |
+|---|---|
+| The commit index joins a heartbeat | A follower that has acknowledged every entry gets the commit index in the batch of the next heartbeat, on the control lane. Before, a shard with no write for 50 ms sent a packet of its own, which drew a TCP acknowledgement. |
+| An adaptive hedge | The leader waits for the last voter for as long as a witness takes to reply, from 2 to 20 ms. Before, it waited 2 ms, which is less than the jitter of a busy machine. The heartbeats' round trip was no use for this, because it is a minimum. |
+
+Each row is one run of 15 s on the same 12 one-core servers, with 1,800 writes a second, in the order 1, 2, 4, 3.
+
+| Build | Packets a second for each server | Write p50 / p99, ms |
+|---|---|---|
+| 1. Neither change | 1,979 | 11.1 / 68 |
+| 2. The commit index | 1,936 | 9.2 / 53 |
+| 3. The hedge | 1,831 | 9.6 / 61 |
+| 4. Both | 1,917 | 11.7 / 61 |
+
+The guess was a quarter for each. The gains are 2 to 7%, which one run cannot tell from noise. That test was also unkind to both changes: its rows were on a quarter of the shards, so each of those had
+a write every 17 ms and seldom an idle tick, and among 12 servers every witness is also a replica's peer, with which it shares batches.
+
+## Not tried
+
+- An idle server's packets are heartbeats, ten a second to each of its 19 peers. The two directions use separate connections, so each heartbeat draws a bare acknowledgement. One connection for both would halve them.
+- When half of a server's links are slow, its heartbeats become probes, which triples them on a machine that is already busy.
