@@ -67,6 +67,7 @@ public final class Principal {
     }
 
     /** The close is a task of its own, because the caller may be logic on a channel's event loop. */
+    @SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for a close.
     void revoke() {
         isRevoked = true;
         channels.forEach(channel -> channel.eventLoop().execute(channel::close));
