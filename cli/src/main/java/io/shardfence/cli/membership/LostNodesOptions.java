@@ -19,7 +19,7 @@ import picocli.CommandLine.Option;
 
 /** The options of {@code recover --lost-nodes}, and its requests. */
 final class LostNodesOptions {
-    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
 
     /** A request needs time for its surveys, whatever is left of {@code --timeout}. */
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(20);

@@ -67,7 +67,7 @@ public final class RecoverCommand extends ChangeCommand {
         }
         ClusterFile file = getClusterFile();
         List<NodeEntry> nodes = nodeName == null ? file.nodes() : List.of(file.getNode(nodeName));
-        List<WaitingGroup> groups = WaitingGroups.findGroups(admin, nodes);
+        List<WaitingGroup> groups = WaitingGroups.findGroupsWithRetry(admin, nodes);
         if (!groups.isEmpty()) {
             getErr().println(WaitingGroups.describeGroups(groups));
         } else if (!trustDisks) {

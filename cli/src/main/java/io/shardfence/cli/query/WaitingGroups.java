@@ -17,13 +17,24 @@ import java.util.concurrent.Executors;
 /** Finds the replicas that wait for missing peers by asking the nodes themselves, which needs no quorum. */
 public final class WaitingGroups {
     private static final Duration NODE_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(8);
     private static final int MAX_CONCURRENT_REQUESTS = 32;
     private static final int MAX_LISTED_GROUPS = 20;
 
     private WaitingGroups() {}
 
+    /** As {@link #findGroups}, but asks again with a longer timeout before it finds none, because nodes are slow after a power cut. */
+    public static List<WaitingGroup> findGroupsWithRetry(AdminClient admin, List<NodeEntry> nodes) {
+        List<WaitingGroup> groups = findGroups(admin, nodes);
+        return groups.isEmpty() ? askNodes(admin.withTimeout(RETRY_TIMEOUT), nodes) : groups;
+    }
+
     /** A node that does not answer contributes nothing. */
     public static List<WaitingGroup> findGroups(AdminClient admin, List<NodeEntry> nodes) {
+        return askNodes(admin.withTimeout(NODE_TIMEOUT), nodes);
+    }
+
+    private static List<WaitingGroup> askNodes(AdminClient admin, List<NodeEntry> nodes) {
         ExecutorService executor = Executors.newFixedThreadPool(MAX_CONCURRENT_REQUESTS);
         List<CompletableFuture<List<WaitingGroup>>> replies = nodes.stream()
                 .map(node -> CompletableFuture.supplyAsync(() -> askNode(admin, node), executor))
@@ -54,7 +65,7 @@ public final class WaitingGroups {
 
     private static List<WaitingGroup> askNode(AdminClient admin, NodeEntry node) {
         try {
-            return admin.withTimeout(NODE_TIMEOUT).getNode(node).getWaitingGroupsList();
+            return admin.getNode(node).getWaitingGroupsList();
         } catch (AdminException e) {
             if (e.getOutcome().getStatus() != OutcomeStatus.OUTCOME_STATUS_RETRYABLE) {
                 throw e;

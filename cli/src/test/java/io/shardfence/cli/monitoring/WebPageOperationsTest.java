@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.cli.fixture.Browser;
 import io.shardfence.cli.fixture.TestCluster;
+import io.shardfence.protocol.wire.ShardSummary;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -107,6 +108,32 @@ class WebPageOperationsTest {
                 .satisfiesExactlyInAnyOrder(
                         text -> assertThat(text).startsWith("in 10.0 h"),
                         text -> assertThat(text).isEqualTo("never"));
+    }
+
+    @Test
+    void forecastUnderAHoldCountsOnlyTheRepair() throws Exception {
+        writeRows();
+        cluster.getAdmin().stop("hold");
+        cluster.runCli("balancer", "set", "--server-rate", "16KiB/s", "--repair-timeout", "5s")
+                .expectExitCode(0);
+        for (String name : List.of("server-4", "server-5", "server-6")) {
+            cluster.runCli("node", "add", name).expectExitCode(0);
+            cluster.getLocalCluster().startNode(name);
+        }
+        openPage();
+        Document page = browser.waitForElement("#pending-work td:contains(the release of every hold)");
+        assertThat(page.select("#jobs").text()).doesNotContain("replica moves");
+
+        cluster.killNode("server-3");
+
+        String remaining = browser.waitForElement("#jobs tr:contains(replica moves)")
+                .select("#jobs tr:contains(replica moves) td[data-label=Remaining]")
+                .text();
+        long replicaBytes = cluster.getAdmin().getShards().getShardsList().stream()
+                .mapToLong(ShardSummary::getByteCount)
+                .sum();
+        assertThat(remaining).matches("[0-9.]+ MiB left.*");
+        assertThat(Double.parseDouble(remaining.split(" ", -1)[0])).isLessThan((double) replicaBytes / (1 << 20) + 0.1);
     }
 
     /** The values do not compress. */

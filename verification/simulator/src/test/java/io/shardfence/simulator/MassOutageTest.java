@@ -55,6 +55,7 @@ class MassOutageTest {
         failZone();
         runUnderLoad(REPAIR_TIMEOUT_MS + 30_000);
         assertThat(simulation.readStatus().getDeferredServersList()).hasSize(3);
+        assertThat(simulation.readStatus().getPendingReplicaWorkList()).contains("the repair of 3 servers is deferred");
         assertThat(simulation.readStatus().getWarningsList()).anyMatch(warning -> warning.contains("repair approve"));
 
         for (SimulatedNode server : zone) {

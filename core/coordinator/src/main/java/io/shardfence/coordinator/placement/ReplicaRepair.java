@@ -138,6 +138,10 @@ public final class ReplicaRepair {
             work.add("the sizes of the disks have changed");
         }
         describeAwaitedRepairs().forEach(work::add);
+        int deferredCount = ServerStates.listDeferredServers(context).size();
+        if (deferredCount > 0) {
+            work.add("the repair of " + deferredCount + (deferredCount == 1 ? " server" : " servers") + " is deferred");
+        }
         if (plan == null) {
             work.add(findUnsettledServer()
                     .filter(server -> postponedInputs != null)
