@@ -236,7 +236,8 @@ class Recovery:
         else:
             exit_code = cluster.run_command("outcome", self.name).exit_code
             check_promise(exit_code == 0, f"nothing was recovered, but the stop {self.name} is lost")
-        outdated = [name for name in self.coordinators if (self.read_node(name) or {})["history_id"] != status["history_id"]]
+        nodes = {name: wait_until(partial(self.read_node, name), f"an answer of {name}") for name in self.coordinators}
+        outdated = [name for name, node in nodes.items() if node.get("history_id") != status["history_id"]]
         self.run_step(partial(self.restart_empty, outdated))
         for name in cluster.list_names():
             self.start_if_down(name)

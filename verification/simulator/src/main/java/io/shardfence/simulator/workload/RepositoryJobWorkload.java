@@ -49,7 +49,7 @@ public final class RepositoryJobWorkload {
         runLater(this::submitJobs);
     }
 
-    /** Begins, aborts and pauses no further job. */
+    /** Submits, aborts and pauses no further job. An unanswered submission is still repeated. */
     public void stop() {
         stopped = true;
     }
@@ -84,7 +84,9 @@ public final class RepositoryJobWorkload {
         client.sendAdminRequest(request, REQUEST_TIMEOUT_MS, reply -> {
             switch (Outcomes.getOutcome(reply).getStatus()) {
                 case OUTCOME_STATUS_OK -> pollJob(request);
-                case OUTCOME_STATUS_RETRYABLE -> runLater(() -> submitJob(request));
+                // Also after stop, because the job may have begun, and then waits for the secrets in this request.
+                case OUTCOME_STATUS_RETRYABLE ->
+                    cluster.getScheduler().schedule(drawDelayMs(), () -> submitJob(request));
                 default -> activeCount--;
             }
         });
@@ -155,8 +157,12 @@ public final class RepositoryJobWorkload {
         });
     }
 
+    private long drawDelayMs() {
+        return Draws.drawLogUniform(random, 20, 2_000);
+    }
+
     private void runLater(Runnable step) {
-        cluster.getScheduler().schedule(Draws.drawLogUniform(random, 20, 2_000), () -> {
+        cluster.getScheduler().schedule(drawDelayMs(), () -> {
             if (!stopped) {
                 step.run();
             }
