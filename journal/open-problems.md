@@ -84,7 +84,7 @@ Since 0.4.0:
 - On one machine, write p99 during a move was 14 to 23 ms against 12 to 13, at the same rate.
 - A rebuild ingests one file at a time. 0.4.0 once repaired at 130 MiB/s where 0.5.0 reached 94, on links that measured faster.
 
-Since 0.5.0, the fixes have [cost](../docs/performance.md#one-build-against-another) about a tenth of peak writes and a third of the moves of tiny chunks. In 0.6.0, before the log's second sync, that was 11% and 9%.
+Since 0.5.0, the fixes have [cost](measurements/releases.md#one-build-against-another) about a tenth of peak writes and a third of the moves of tiny chunks. In 0.6.0, before the log's second sync, that was 11% and 9%.
 
 Since 0.6.2, the safety fixes have [cost](decisions/cost-of-explicit-history.md) a quarter of the moves of tiny chunks, 49% more CPU time for moves of JSON rows, and 21% for imports.
 Stops among 400 processes took about 1 s, against 0.2 s before nodes were verified, on another saturated machine. On one machine the two builds took 1.75 and 0.99 s, once each. The cause is unknown.

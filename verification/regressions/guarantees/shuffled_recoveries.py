@@ -125,6 +125,16 @@ class Recovery:
     def read_node(self, name: str) -> Json | None:
         return self.cluster.http.send_request(self.cluster.get_node(name), "/v1/node")[1]
 
+    def await_node(self, name: str) -> Json:
+        node: Json = {}
+
+        def read_into_node() -> bool:
+            node.update(self.read_node(name) or {})
+            return bool(node)
+
+        wait_until(read_into_node, f"an answer of {name}")
+        return node
+
     def read_history_ids(self, names: list[str]) -> list[object]:
         return [(self.read_node(name) or {}).get("history_id") for name in names]
 
@@ -236,8 +246,7 @@ class Recovery:
         else:
             exit_code = cluster.run_command("outcome", self.name).exit_code
             check_promise(exit_code == 0, f"nothing was recovered, but the stop {self.name} is lost")
-        nodes = {name: wait_until(partial(self.read_node, name), f"an answer of {name}") for name in self.coordinators}
-        outdated = [name for name, node in nodes.items() if node.get("history_id") != status["history_id"]]
+        outdated = [name for name in self.coordinators if self.await_node(name).get("history_id") != status["history_id"]]
         self.run_step(partial(self.restart_empty, outdated))
         for name in cluster.list_names():
             self.start_if_down(name)
