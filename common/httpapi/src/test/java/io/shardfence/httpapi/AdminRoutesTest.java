@@ -52,6 +52,7 @@ class AdminRoutesTest {
                 .filter(kind -> !Set.of(
                                 "step_down",
                                 "trust_disks",
+                                "lost_nodes",
                                 "begin_backup_operation",
                                 "end_backup_operation",
                                 "failed_logins",

@@ -99,7 +99,7 @@ final class RecoveryRun {
         } else if (plans.stream().anyMatch(GroupPlan::doubtsOwnership) && !isFenceImpossible) {
             checkRollback("some shards wait for the coordinators to confirm their chunks");
         } else {
-            finishRequest(survey, plans);
+            finishRequest(plans);
         }
     }
 
@@ -161,7 +161,7 @@ final class RecoveryRun {
                 });
     }
 
-    private void finishRequest(SurveyResult survey, List<GroupPlan> plans) {
+    private void finishRequest(List<GroupPlan> plans) {
         List<String> problems = new ArrayList<>();
         if (isFenceImpossible) {
             problems.add(
