@@ -68,6 +68,9 @@ class S3BackupTest {
             TestRows.writeRows(source, Map.of("later", "row"));
             assertThat(runProcess(source, 0, "backup")).contains("incremental", ": 1 change");
             assertThat(runProcess(source, 0, "backup", "prune", "--keep", "1")).contains("deleted 2 backups");
+            assertThat(runProcess(source, 0, "backup", "merge", "--all")).contains("merged 2 layers");
+            assertThat(runProcess(source, 0, "backup", "--json")).containsPattern("\"layer_count\" ?: ?2\\b");
+            assertThat(runProcess(source, 0, "backup", "prune", "--keep", "1")).contains("deleted 1 backup");
 
             runProcess(target, 0, "restore");
             assertThat(TestRows.readRows(target)).isEqualTo(rows);
