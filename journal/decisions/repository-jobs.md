@@ -40,6 +40,8 @@ and only an import sorts. So an import now gets a sixteenth of the heap, and the
 On 12 machines of one core, the median server finished a full backup after 41 s and the last after more than 100 s. Only leaders uploaded, and by reading, the voter that was first in the list confirmed every page.
 The coordinator now gives each server two uploads at a time, first of the shards that it leads, and each voter asks the next one by id. A new leader of the coordinators may assign a running upload to another replica, which repeats at most that shard's remaining work.
 
+A follower with a hung disk then kept uploads for ever in the simulator, because each leadership of 3 s was shorter than the timeouts. Such a replica now passes its uploads on after 1 s, and is not awaited if the others have lost the cut.
+
 ## Not done
 
 - The cut has run with 120 shards, and not with thousands.

@@ -139,11 +139,20 @@ final class RemoteWork {
         } else if (nowMs - firstFailureMs >= timeoutMs
                 || failures.stream()
                         .allMatch(reply -> reply.getBackup().getProgress().getRejected())
-                || failures.stream().allMatch(RemoteWork::lacksCut)) {
+                || isCutLost()) {
             listener.onFailure(failures, describeFailures());
         } else {
             scope.scheduleAction(MAX_POLL_INTERVAL_MS / servers.size(), this::pollServer);
         }
+    }
+
+    /** The timeout begins again with each leader, so a server that is down or has a hung disk is not awaited if all others lack the cut. */
+    private boolean isCutLost() {
+        return failuresByServer.values().stream().anyMatch(RemoteWork::lacksCut)
+                && failuresByServer.entrySet().stream()
+                        .allMatch(failure -> lacksCut(failure.getValue())
+                                || (failure.getValue().getCode() != ResultCode.RESULT_CODE_OK
+                                        && !scope.getContext().liveness().isWorking(failure.getKey())));
     }
 
     private String describeFailures() {
