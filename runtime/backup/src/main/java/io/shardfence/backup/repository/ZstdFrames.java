@@ -42,7 +42,8 @@ final class ZstdFrames {
         byte[] message = new byte[messageBytes];
         int frameBytes = frame.remaining();
         if (messageBytes < MIN_BUFFERED_BYTES || Math.max(messageBytes, frameBytes) > BUFFER_BYTES) {
-            checkSize(Zstd.decompressByteArray(message, 0, messageBytes, frame.array(), frame.position(), frameBytes));
+            checkSize(Zstd.decompressByteArray(
+                    message, 0, messageBytes, frame.array(), frame.arrayOffset() + frame.position(), frameBytes));
             return message;
         }
         Buffers buffers = takeBuffers();

@@ -89,7 +89,7 @@ record BackupProcess(
         }
         if (operation == BackupOperation.IMPORT) {
             arguments.add(
-                    "--sort-memory=" + (Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_SORT_BYTE >> 20) + "MiB");
+                    "--sort-memory=" + ((Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_SORT_BYTE) >> 20) + "MiB");
         }
         arguments.add("--json");
         return new BackupProcess(
