@@ -30,11 +30,15 @@ public final class UnlinkPacer {
     /** RocksDB renames an obsolete file shortly after it has left the database. */
     private static final int TRASH_SAMPLE_COUNT = 4;
 
+    /** A purge lists the directory, so one that has freed nothing is repeated only after this many samples. */
+    private static final int MAX_SKIPPED_PURGE_COUNT = 20;
+
     private final StateDatabase database;
     private long lastRetainedBytes = Long.MAX_VALUE;
     private int remainingTrashSampleCount;
     private long bytesPerSecond;
     private long unpurgedBytes;
+    private int skippedPurgeCount;
     /** Stays until the moves end, so that a long run of them frees space steadily instead of in bursts. */
     private boolean limitReached;
 
@@ -107,7 +111,11 @@ public final class UnlinkPacer {
 
     /** If a point read or an estimate is the last user of an obsolete file, RocksDB keeps it until the next flush. */
     private void purgeOverlookedFiles(long byteCount) throws RocksDBException {
-        if (!deferring && byteCount > 0 && byteCount != unpurgedBytes) {
+        // An unchanged size can also be that of another file, or of one whose purge an ingestion has prevented.
+        if (!deferring
+                && byteCount > 0
+                && (byteCount != unpurgedBytes || ++skippedPurgeCount > MAX_SKIPPED_PURGE_COUNT)) {
+            skippedPurgeCount = 0;
             setDeferring(true);
             setDeferring(false);
         }
