@@ -10,6 +10,7 @@ import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -36,6 +37,18 @@ class ManualTest {
                 assertThat(listAnchors(target)).as("the headings of %s", target).contains(link.group(2));
             }
         }
+    }
+
+    @Test
+    void indexLinksToEveryPage() throws IOException {
+        Path directory = CHECKOUT.resolve("docs");
+        Path index = directory.resolve("README.md");
+
+        assertThat(Files.readString(index))
+                .contains(listPages().stream()
+                        .filter(page -> page.startsWith(directory) && !page.equals(index))
+                        .map(page -> "](" + directory.relativize(page) + ")")
+                        .toList());
     }
 
     private static List<String> listAnchors(Path page) throws IOException {
