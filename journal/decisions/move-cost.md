@@ -49,13 +49,36 @@ These runs did not compare the rows. A third run of the new build did, but excee
 | Of reclamation | 23; 26; 23 | 14; 16 |
 | Of RocksDB's compactions | 21; 32; 31 | 8; 19 |
 
+## Second round
+
+[Encoding by blocks](table-encoder.md), [parallel exports](parallel-exports.md) and [three causes of latency](move-latency.md) changed together. `scripts/measure-jobs --jobs move --rows-mib 4000 --merge-wait 6 --loaded-cache DIR`
+moved 2,000 MiB on the same kind of machine, with the builds in turn. Every row was compared. The cached cluster has finished more of its compactions, so these figures are not comparable with those above.
+
+| | Before (c90b37c0) | After (2ec706a7) |
+|---|---|---|
+| MiB/s | 449; 453; 447 | 525; 451; 460 |
+| The disk's limit for the bytes of that run | 750; 699; 684 | 675; 568; 676 |
+| CPU-s/GiB | 48; 49; 40 | 33; 44; 38 |
+| Bytes written | 1.15; 1.15; 1.01 | 1.00; 1.22; 1.03 |
+| Write p99 in ms: idle | 5.5; 6.0; 5.7 | 5.6; 6.1; 4.9 |
+| Moving | 39; 38; 43 | 36; 23; 22 |
+| Seconds until the first commit; half; nine tenths; the last (medians) | 2.2; 3.6; 4.2; 4.3 | 1.9; 3.4; 4.2; 4.2 |
+| CPU-s of exports | 41; 41; 39 | 30; 32; 32 |
+| Of reclamation | 7.9; 7.4; 7.2 | 6.3; 7.1; 7.0 |
+| Of RocksDB's compactions | 15; 15; 5.7 | 4.6; 16; 7.2 |
+| Of the JIT compilers | 12; 12; 11 | 10; 13; 12 |
+| Of transfers | 6.6; 6.5; 7.1 | 5.9; 6.9; 7.1 |
+
+The rate did not change beyond the noise. The host withheld 27 to 31 CPU-s during two of the earlier build's runs, and 6 during the third. A run with TLS exceeded its timeout of 100 s, which included its import, and printed nothing.
+
 ## What limits it now
 
-- **Exports take 20 CPU-s/GiB,** where a warm loop of the same steps takes about 10.5. The suspect is cold code: six threads share the counters of profiled code while one compiler thread catches up. That is untested.
-- **Reclamation and compaction** are mostly a cost for each end of a range, and should not grow with a longer move. No slope was measured.
-- **Latency has three parts.** By intervals of 250 ms, p99 is 31 to 50 ms in the second one, when the first exports and fetches begin; 8 to 15 ms while files flow; and 58 to 86 ms in one later interval, probably that of the first commits.
-  A separate process synced 4 KiB on the same disk, with a p99 of 5 to 6 ms. Of the writes over 8 ms, 49 to 65% overlapped one of its syncs of over 3 ms, and 4 to 9% a safepoint of over 3 ms. So the shared disk explains the middle part. The two peaks are not traced.
-- **After an abort** of a reshard that had run for about a second, p99 was 6.1 ms in the first second, and 2.8 to 5.7 in each of the next nine. That is one run, with less than 1 GiB to free.
+- **The disk.** It was 86% busy, with 6 to 7 requests queued. About two log threads, one export thread and one transfer thread waited for it at any time. A move needs 1.5 bytes read and 0.8 written, which allows about 900 MiB/s
+  on a disk without logs, so 1,200 is out of reach on one shared disk. Half of the reads are the recipients' read-back, which stays.
+- **The start.** The first commit comes after 1.9 of 4.2 s, because thirty chunks begin together in cold code. In single runs of 3,000 MiB in tmpfs, the rate from half to nine tenths of the commits was 900 to 1,100 MiB/s. Eighteen export threads at 15 CPU-s/GiB allow 1,200.
+- **Exports take 16 CPU-s/GiB,** half of it in RocksDB's iterator on two replicas. With transfers that is 19, the cost of each further byte.
+- **The rest is mostly fixed:** compilers, and the files at the ends of the moved ranges. When half of a small store leaves, its upper level exceeds its share, and RocksDB compacts it with the moved rows still in it. No slope was measured.
+- **Latency:** see [move-latency.md](move-latency.md).
 
 ## Tiny chunks
 

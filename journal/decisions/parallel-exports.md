@@ -3,7 +3,7 @@
 ## Problem
 
 A batch begins at the cursor where the previous one ended, so a copy exported one file at a time: one core's rate, 60 to 100 MiB/s. The balancer hides that with a copy for each chunk.
-A reshard has one copy for each pair of shards, so moving 280 GiB to one shard took about an hour on idle servers.
+A reshard has one copy for each pair of shards, so moving 280 GiB to one shard took about an hour on idle servers, by computation.
 
 ## Options
 
@@ -19,6 +19,11 @@ or one large tag cannot make a huge file. The export then ends early, and its re
 
 Each part is read as of its own log entry, which follows the first batch's. So it has every change that the cursor counts, and the catch-up repeats the later ones. The only new rule is that a cursor keeps the newest `last_change`
 of all earlier parts, because a rest is read after the part that follows it. The model has no order among the batches' reads to change.
+
+## Result
+
+`scripts/measure-jobs --jobs abort --rows-mib 4000` on a quiet machine, one run each, until a third of a reshard to one shard was copied: 138 MiB/s at a write p99 of 11 ms before, and 344 at 14 ms after. That reshard has two copies.
+The second run lasted 2.3 s, with the command's start and the first file, which is exported alone. It includes the cheaper encoder. Neither run compared the rows; a committed reshard of 150 MiB did, and none was wrong.
 
 ## What it nearly got wrong
 
