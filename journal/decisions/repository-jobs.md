@@ -44,7 +44,7 @@ A follower with a hung disk then kept uploads for ever in the simulator, because
 
 ## Not done
 
-- The cut has run with 120 shards, and not with thousands.
+- With 4,000 shards on one-core machines under load, every attempt at 200 ms met a slower shard. A job without `--max-pause` now doubles its pause up to 1 s. That has run only in the simulator, and a schedule repeats the short attempts for each backup.
 
 ## Work that never ended
 

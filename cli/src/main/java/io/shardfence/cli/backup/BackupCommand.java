@@ -141,7 +141,7 @@ public final class BackupCommand extends ChangeCommand {
             long startNs = System.nanoTime();
             hold.placeHold();
             StatusReply status = admin.getBriefStatus();
-            boolean oneInstant = cut.takeCut(status, destination.maxPause, getTimeout());
+            boolean oneInstant = cut.takeCut(status, destination.getMaxPause(), getTimeout());
             hold.releaseUnbrokenHold();
             holdMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs);
             if (!oneInstant) {
@@ -166,7 +166,7 @@ public final class BackupCommand extends ChangeCommand {
 
     private String describeMissedInstant() {
         return "in every attempt, a write followed the cut of its shard before that was confirmed; if round trips or log syncs are slow, raise --max-pause from "
-                + Durations.formatMillis(destination.maxPause.toMillis());
+                + Durations.formatMillis(destination.getMaxPause().toMillis());
     }
 
     private void printReport(Map<String, Object> tree, String text) {

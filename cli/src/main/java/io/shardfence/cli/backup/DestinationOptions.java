@@ -9,6 +9,7 @@ import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.wire.BackupSpec;
 import java.io.IOException;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The mixin for the options that a backup to a repository and a schedule share. */
@@ -34,13 +35,18 @@ final class DestinationOptions {
             names = "--max-pause",
             paramLabel = "DURATION",
             converter = Durations.class,
-            description = "How long one attempt at the cut may pause writes, up to 1s (default: 200ms).")
-    Duration maxPause = DEFAULT_MAX_PAUSE;
+            description =
+                    "How long one attempt at the cut may pause writes, up to 1s (default: 200ms; a job doubles that if its attempts keep failing).")
+    private @Nullable Duration maxPause;
+
+    Duration getMaxPause() {
+        return maxPause == null ? DEFAULT_MAX_PAUSE : maxPause;
+    }
 
     void checkOptions(RepositoryOptions repositoryOptions) {
         if (unencrypted && repositoryOptions.hasKey()) {
             throw new IllegalArgumentException("--unencrypted excludes --key-file and SHARDFENCE_KEY_FILE");
-        } else if (maxPause.toMillis() > Limits.MAX_CUT_PAUSE_MS) {
+        } else if (getMaxPause().toMillis() > Limits.MAX_CUT_PAUSE_MS) {
             throw new IllegalArgumentException("--max-pause must be at most " + Limits.MAX_CUT_PAUSE_MS + "ms");
         }
     }
@@ -56,6 +62,9 @@ final class DestinationOptions {
     }
 
     BackupSpec.Builder createSpec() {
-        return BackupSpec.newBuilder().setHold(holdName).setMaxPauseMs((int) maxPause.toMillis());
+        return BackupSpec.newBuilder()
+                .setHold(holdName)
+                .setRaisesPause(maxPause == null)
+                .setMaxPauseMs((int) getMaxPause().toMillis());
     }
 }

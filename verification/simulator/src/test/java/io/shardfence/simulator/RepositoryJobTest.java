@@ -26,6 +26,7 @@ import io.shardfence.protocol.wire.PageQuery;
 import io.shardfence.protocol.wire.PruneSpec;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.StatusReply;
+import io.shardfence.protocol.wire.TakeCut;
 import io.shardfence.raft.RaftOptions;
 import io.shardfence.routing.ClusterClient;
 import io.shardfence.simulator.cluster.ClusterShape;
@@ -38,6 +39,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
@@ -473,6 +476,33 @@ class RepositoryJobTest {
         assertThat(repository.listPublishedIds())
                 .isEqualTo(repository.listFullBackupIds())
                 .hasSize(2);
+        simulation.checkHistory();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void tooShortPauseGrowsOnlyIfTheCallerGaveNoLimit(boolean raisesPause) {
+        BackupSpec.Builder spec = BackupSpec.newBuilder().setMaxPauseMs(1).setRaisesPause(raisesPause);
+        // Each attempt with a short pause loses a message once, so a write always precedes its confirmation.
+        Set<Integer> delayedAttempts = new TreeSet<>();
+        dropsCall = call -> {
+            TakeCut cut = call.getQuery().getBackup().getTakeCut();
+            return cut.getAttempt() > 0 && cut.getMaxPauseMs() < 8 && delayedAttempts.add(cut.getAttempt());
+        };
+        submitJob(JOB, BeginRepositoryJobCommand.newBuilder().setBackup(spec));
+
+        Job job = simulation.readJob(JOB);
+        for (; !job.hasEndTimeUs(); job = simulation.readJob(JOB)) {
+            simulation.runOperations(OperationType.SET, simulation.getAllKeys());
+            simulation.getScheduler().runFor(300);
+        }
+
+        if (raisesPause) {
+            assertThat(job.getState()).isEqualTo(JobState.JOB_STATE_COMMITTED);
+            assertThat(job.getNoticesList()).anyMatch(notice -> notice.contains("the cut needed a pause of up to"));
+        } else {
+            assertThat(job.getFailure().getReason()).contains("raise --max-pause from 1ms");
+        }
         simulation.checkHistory();
     }
 

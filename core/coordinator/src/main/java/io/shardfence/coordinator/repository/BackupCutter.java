@@ -2,6 +2,7 @@ package io.shardfence.coordinator.repository;
 
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.state.CoordinatorProbe;
+import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.Repositories;
 import io.shardfence.protocol.Restores;
@@ -26,6 +27,9 @@ final class BackupCutter {
     /** Between attempts, writes run for this many times as long as they may have paused. */
     private static final int DELAY_PER_PAUSE = 4;
 
+    /** Among thousands of shards, some may always need more than the default pause. One failed attempt does not show that. */
+    private static final int ATTEMPTS_PER_PAUSE = 2;
+
     private final BackupDriver driver;
     private final RunningJob job;
     private final LeaderContext context;
@@ -34,6 +38,8 @@ final class BackupCutter {
     private PreparedBackup prepared = PreparedBackup.getDefaultInstance();
     private int acknowledgedShardCount;
     private int attemptCount;
+    private int pauseMs;
+    private int failedAttemptCount;
     private long firstAttemptMs;
     private long holdStartMs;
 
@@ -42,6 +48,7 @@ final class BackupCutter {
         job = driver.job;
         context = driver.context;
         spec = job.getRecord().getCommand().getBackup();
+        pauseMs = spec.getMaxPauseMs();
         state = BackupState.newBuilder()
                 .setFull(spec.getFull())
                 .setLostCutCount(previous.getLostCutCount())
@@ -131,7 +138,7 @@ final class BackupCutter {
         TakeCut request = TakeCut.newBuilder()
                 .setBackupId(state.getBackupId())
                 .setAttempt(++attemptCount)
-                .setMaxPauseMs(spec.getMaxPauseMs())
+                .setMaxPauseMs(pauseMs)
                 .build();
         job.setWaitReason("every shard to take its cut");
         new CutRounds(driver.getScope(), request, prepared.getPredecessorCuts(), job.getTimeoutMs(), this::onAttemptEnd)
@@ -148,18 +155,24 @@ final class BackupCutter {
             driver.failJob(Outcomes.createRetryable(
                     isHeld
                             ? "in every attempt, a write followed the cut of its shard before that was confirmed; if round trips or log syncs are slow, raise --max-pause from "
-                                    + spec.getMaxPauseMs() + "ms"
+                                    + pauseMs + "ms"
                             : "another start released stop " + state.getStopId() + ", so chunks may have moved"));
         } else {
             context.hitProbe(CoordinatorProbe.BACKUP_CUT_REPEATED);
             driver.getScope()
-                    .scheduleAction(
-                            DELAY_PER_PAUSE * (long) spec.getMaxPauseMs(), isHeld ? this::attemptCut : this::placeHold);
+                    .scheduleAction(DELAY_PER_PAUSE * (long) pauseMs, isHeld ? this::attemptCut : this::placeHold);
+            if (spec.getRaisesPause() && !result.oneInstant() && ++failedAttemptCount % ATTEMPTS_PER_PAUSE == 0) {
+                pauseMs = Math.min(Limits.MAX_CUT_PAUSE_MS, 2 * pauseMs);
+            }
         }
     }
 
     private void logCut(CutRounds.Result result) {
         job.releaseHold();
+        if (pauseMs > spec.getMaxPauseMs()) {
+            job.addNotice("the cut needed a pause of up to " + pauseMs + "ms; --max-pause " + pauseMs
+                    + "ms would spare the earlier attempts");
+        }
         if (prepared.getBaseRowVersion() > 0 && !result.continuesPredecessor()) {
             job.addNotice("taking a full backup, because the shards' logs do not contain the cut of the previous one");
         }

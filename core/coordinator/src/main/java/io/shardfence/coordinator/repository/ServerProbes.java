@@ -140,7 +140,7 @@ final class ServerProbes {
                     + "; is a mount missing or hung? " + unknownViews));
         } else {
             if (!failuresByServer.isEmpty()) {
-                driver.job.addNotice("warning: cannot upload from " + joinReasons(failure -> true));
+                driver.job.addNotice("warning: some servers cannot upload: " + joinReasons(failure -> true));
             }
             if (!hasBackups) {
                 driver.job.addNotice("taking the first backup in " + location);
