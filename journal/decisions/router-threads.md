@@ -76,6 +76,17 @@ In 1,500 trials a client half-closed behind a `SET` and wrote its key on another
 | And 4 compiler and 6 collector threads | 1,188 | 191 | 84%; 65% |
 | And huge pages, with an initial heap of 1 GiB | 1,122 | 202 | 83%; 64% |
 
+On a slower machine, the build before router threads (ca152eaf) and the one with them (8b475748) gave these, once each. The older one had a second less to warm up, and windows of 3 s against 6.
+
+| Thousands a second | Before | After |
+|---|---|---|
+| `GET`, pipelined; one at a time | 89; 31 | 872; 147 |
+| `SET`, pipelined; one at a time | 43; 13 | 114; 24 |
+| One core, three runs side by side: `GET` | 87, 117, 118 | 73, 105, 132 |
+| The same: `SET` | 34, 50, 53 | 35, 47, 50 |
+
+The ranges on one core overlap, with medians 10% and 6% lower. The `SET`s are below the 169 above, and the later fixes were not timed apart from the change of machine, so a cost of theirs is not ruled out.
+
 Threads without permits were timed only on a busy machine: with default inlining they reached 300,000 skewed `GET`s a second, and 894,000 with permits.
 The table of recent writes became one array, and the overlay is indexed only once somebody reads it. They had taken 13% and 5% of the logic thread, and were not timed apart.
 
@@ -86,6 +97,7 @@ The table of recent writes became one array, and the overlay is indexed only onc
 - **`GET`:** the seven router threads are over 90% busy, at 6.4 µs a read. A fifth of that is the socket's send, and a fifth the cache, mostly misses of the processor's caches. The rest is spread over parsing, ordering and accounting.
 - **`SET`:** the logic thread takes 5.2 µs and the store's one writer 4.4 µs, half of that in the memtable's skip list. Shard loops alone would therefore gain at most a third, and were not built: 370,000 a second needs several writers too, and so several stores.
   With three replicas each server applies and stores every write, so the same two limits hold.
+- **Reads of other servers' shards** keep the logic threads 95% busy at 165,000 a second on three servers. They need the sockets between servers on the router threads too. In a large cluster nearly all reads are of this kind.
 
 ## Shared keys
 
