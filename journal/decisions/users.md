@@ -28,8 +28,8 @@ The first design had only the topology, and left three gaps:
 
 The product generates 256 random bits, and stores their SHA-256. A slow hash would add nothing, and would let failed logins occupy an event loop. The hash
 also identifies the user, which a bearer token needs. The CLI generates the password, because a hedged command reaches several nodes with one id. A second call with
-that id has another password, so it is an `id_conflict`: an OK would print a password that does not work. The topology shows the hashes to every user of the peer
-port, which is harmless only because they cannot be guessed.
+that id has another password, so it is an `id_conflict`: an OK would print a password that does not work. At first the topology showed the table to every user of the peer
+port. Nodes now omit it from replies to clients, and the coordinators check each request's credential again: see [the independent check](check-0.7-users.md).
 
 A certificate for each user would have needed a revocation list, and stock Redis clients would still need passwords. Instead the peer port's client certificate is optional, and
 the hello may carry a password. The shared files are users with fixed names, so their retirement is a removal.

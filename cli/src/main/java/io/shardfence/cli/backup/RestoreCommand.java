@@ -96,8 +96,11 @@ public final class RestoreCommand extends ChangeCommand {
                     "--discard takes no --backup or --as-of: it discards the cluster's unfinished restore");
         }
         if (volumeOptions.isPresent()) {
-            CommandReply reply = volumeOptions.restoreVolumes(
+            CommandReply restored = volumeOptions.restoreVolumes(
                     admin, getId("restore"), acceptDataLoss, getTimeout(), this::printNotice);
+            CommandReply reply = getClusterFile().credentialsDirectory() == null
+                    ? restored
+                    : VolumeRestoreOptions.addFileUsers(restored);
             return reportReply(
                     reply, () -> VolumeRestoreOptions.describeOutcome(reply.getOutcome(), this::formatCommand));
         }

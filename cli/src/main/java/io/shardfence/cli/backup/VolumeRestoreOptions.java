@@ -6,11 +6,13 @@ import io.shardfence.cli.support.HoldText;
 import io.shardfence.cli.support.Text;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.Restores;
+import io.shardfence.protocol.Users;
 import io.shardfence.protocol.wire.CommandReply;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.RestoreVolumesCommand;
 import io.shardfence.protocol.wire.StatusReply;
+import io.shardfence.protocol.wire.UserTable;
 import java.time.Duration;
 import java.util.StringJoiner;
 import java.util.function.Consumer;
@@ -67,6 +69,16 @@ final class VolumeRestoreOptions {
             status = admin.getStatus();
         }
         return reply;
+    }
+
+    /** Volumes from before the first change of users have no user table, and so bring back every credential file. */
+    static CommandReply addFileUsers(CommandReply reply) {
+        Outcome outcome = reply.getOutcome();
+        return outcome.getStatus() == OutcomeStatus.OUTCOME_STATUS_OK && outcome.getUsersCount() == 0
+                ? reply.toBuilder()
+                        .setOutcome(outcome.toBuilder().addAllUsers(Users.listNames(UserTable.getDefaultInstance())))
+                        .build()
+                : reply;
     }
 
     static String describeOutcome(Outcome outcome, UnaryOperator<String> commandFormatter) {

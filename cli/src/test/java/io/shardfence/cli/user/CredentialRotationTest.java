@@ -11,6 +11,7 @@ import io.shardfence.api.data.KeyPage;
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.api.data.ShardfenceException;
 import io.shardfence.cli.fixture.Cli;
+import io.shardfence.cli.fixture.HttpResult;
 import io.shardfence.cli.fixture.TestCluster;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.Credentials;
@@ -25,10 +26,14 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
+import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.exceptions.JedisAccessControlException;
 import redis.clients.jedis.exceptions.JedisConnectionException;
@@ -146,6 +151,9 @@ class CredentialRotationTest {
                 assertThat(admin.getStatus().getShardCount()).isEqualTo(3);
             }
             assertThatThrownBy(() -> formerClient.get(KEY).join()).hasCauseInstanceOf(ShardfenceException.class);
+            try (ShardfenceClient newClient = ShardfenceClient.connect(formerFile, Logins.TIMEOUT)) {
+                assertThatThrownBy(() -> newClient.get(KEY).join()).hasMessageContaining("client.crt is not of a CA");
+            }
 
             Files.copy(
                     formerFile.getCredentials().getFile(Credentials.CLIENT_KEY),
@@ -229,6 +237,54 @@ class CredentialRotationTest {
         for (NodeEntry node : logins.file().nodes()) {
             checkLogins(node.name(), password, removedPassword);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nodeThatMissedARemovalCannotCommitTheRemovedAdminsCommand(boolean isEmptied) throws Exception {
+        String password = logins.addUser("ada", "admin");
+        String removedSecret =
+                isEmptied ? logins.file().getCredentials().readOperatorToken() : logins.addUser("bob", "admin");
+        cluster.killNode("server-3");
+        cluster.runJson(0, "user", "remove", isEmptied ? Users.OPERATOR_TOKEN : "bob");
+        if (isEmptied) {
+            PathUtils.deleteDirectory(cluster.getDataDirectory("server-3"));
+        }
+        List<String> otherNodes = Stream.concat(COORDINATORS.stream(), Stream.of("server-1", "server-2"))
+                .toList();
+        for (String node : otherNodes) {
+            cluster.pauseNode(node);
+        }
+        CompletableFuture<HttpResult> response;
+        try {
+            cluster.getLocalCluster().startNode("server-3");
+            String request = "{\"id\":\"late\",\"name\":\"late\",\"role\":\"admin\",\"timeout_ms\":10000}";
+            response = CompletableFuture.supplyAsync(
+                    () -> Uncheck.get(() -> logins.sendHttp("server-3", "/v1/users", removedSecret, request)),
+                    task -> new Thread(task).start());
+            // This query waits for its timeout, so the node has admitted the command by then.
+            assertThat(logins.sendHttp("server-3", "/v1/status?timeout_ms=1000", removedSecret, "")
+                            .status())
+                    .isEqualTo(503);
+        } finally {
+            for (String node : otherNodes) {
+                cluster.signalNode(node, "CONT");
+            }
+        }
+
+        assertThat(response.join().status()).isEqualTo(503);
+        logins.savePassword(password);
+        assertThat(cluster.runJson(0, "user", "list").findValuesAsText("name"))
+                .contains("ada")
+                .doesNotContain("late");
+    }
+
+    @Test
+    void restoreOfVolumesWithoutAUserTableListsTheCredentialFiles() {
+        assertThat(cluster.runCli("restore", "--volumes", "--unmarked", "--timeout", "2m")
+                        .expectExitCode(0)
+                        .out())
+                .contains("removed later: operator.token, read-only.token, resp.password, client.key");
     }
 
     private void checkLogins(String node, String password, String removedPassword) throws IOException {

@@ -22,6 +22,9 @@ import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.StartScrubCommand;
+import io.shardfence.protocol.wire.Topology;
+import io.shardfence.protocol.wire.TopologyDelta;
+import io.shardfence.protocol.wire.TopologyQuery;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -155,6 +158,32 @@ class UserRolesTest {
                         .as("%s has the password", path)
                         .isFalse();
             }
+        }
+    }
+
+    @Test
+    void peerPortShowsNoUserTableInTopologiesOrDeltas() {
+        try (ShardfenceClient client = logins.connectJava(logins.addUser("observer", "reader"))) {
+            AdminRequest.Builder query = AdminRequest.newBuilder().setTopology(TopologyQuery.getDefaultInstance());
+            Topology base = client.sendAdminRequest(query.build(), Logins.TIMEOUT)
+                    .join()
+                    .getTopology();
+            logins.addUser("newcomer", "reader");
+            // A delta that keeps the table.
+            CLUSTER.runJson(0, "shard", "add", "--count", "1");
+
+            query.setKnownTopologyVersion(base.getVersion()).setKnownTopologyLeadershipId(base.getLeadershipId());
+            List<TopologyDelta> deltas = client.sendAdminRequest(query.build(), Logins.TIMEOUT)
+                    .join()
+                    .getTopologyDeltas()
+                    .getDeltasList();
+
+            assertThat(base.getVersion()).isPositive();
+            assertThat(base.hasUserTable()).isFalse();
+            assertThat(deltas)
+                    .hasSizeGreaterThan(1)
+                    .noneMatch(delta ->
+                            delta.getKeepsUserTable() || delta.getChanges().hasUserTable());
         }
     }
 

@@ -61,9 +61,11 @@ sealed interface ClientAccess {
             }
             return message.toBuilder()
                     .setAdminRequest(Users.stampCaller(
-                            message.getAdminRequest(),
-                            claimed -> Users.formatCaller(
-                                    principal.getName(), claimed.isEmpty() ? "java" : claimed, host)))
+                                    message.getAdminRequest(),
+                                    claimed -> Users.formatCaller(
+                                            principal.getName(), claimed.isEmpty() ? "java" : claimed, host))
+                            .toBuilder()
+                            .setCredentialId(principal.getCredentialId()))
                     .build();
         }
 

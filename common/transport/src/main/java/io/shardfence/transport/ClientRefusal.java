@@ -16,6 +16,11 @@ import io.shardfence.protocol.wire.ShardQueryReply;
  * each operation gets this result instead. The fields that it uses are the same in every protocol version.
  */
 record ClientRefusal(ResultCode code, String reason) {
+    /** Retryable, because an earlier attempt of the request may have been applied, and because this node's users may be the outdated ones. */
+    static final ClientRefusal INVALID_CREDENTIAL = new ClientRefusal(
+            ResultCode.RESULT_CODE_NOT_LEADER,
+            "the caller's credential is not valid on the node that received the request");
+
     Envelope createReply(ShardQuery query) {
         return Envelope.newBuilder()
                 .setShardQueryReply(ShardQueryReply.newBuilder()

@@ -35,6 +35,11 @@ public final class NodeSecurity extends PeerSecurity {
     }
 
     @Override
+    boolean isValidCredential(String credentialId) {
+        return authenticator.isValidCredential(credentialId);
+    }
+
+    @Override
     ClientAccess authenticateClient(Hello hello, Channel channel) {
         String password = hello.fields().getPassword();
         String host = Authenticator.getRemoteHost(channel);
@@ -50,6 +55,11 @@ public final class NodeSecurity extends PeerSecurity {
         } else if (usesCertificate) {
             return new ClientAccess.Denied(new ClientRefusal(
                     ResultCode.RESULT_CODE_INVALID, "client.key is retired; use the password of a user"));
+        } else if (password.isEmpty()) {
+            // TLS withholds a client certificate whose issuer the node does not name.
+            return new ClientAccess.Denied(new ClientRefusal(
+                    ResultCode.RESULT_CODE_INVALID,
+                    "the client has no password, and client.crt is not of a CA in this node's ca.crt"));
         }
         boolean isStarting = System.nanoTime() - startTimeNs < STARTUP_NS;
         return new ClientAccess.Denied(new ClientRefusal(

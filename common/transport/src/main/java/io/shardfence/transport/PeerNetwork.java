@@ -11,10 +11,12 @@ import io.shardfence.config.ConfigException;
 import io.shardfence.config.PieceArrays;
 import io.shardfence.protocol.Histories;
 import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.Users;
 import io.shardfence.protocol.env.Endpoint;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.Network;
 import io.shardfence.protocol.env.VersionRange;
+import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.HelloFields.Kind;
 import io.shardfence.protocol.wire.HistoryStatus;
@@ -118,7 +120,12 @@ final class PeerNetwork implements Network {
         } else if (isQueueFull(link, lane, message)) {
             warnings.logWarning("dropped a message to peer " + peer + ": its " + lane + " queue is full");
         } else {
-            link.enqueue(message, codec.encodeFrame(message));
+            Envelope sent = peer < 0 && message.hasAdminReply()
+                    ? message.toBuilder()
+                            .setAdminReply(Users.omitUserTable(message.getAdminReply()))
+                            .build()
+                    : message;
+            link.enqueue(sent, codec.encodeFrame(sent));
             if (carriesTables) {
                 PieceArrays.recycle(message.getTransfer().getPiece().getData());
             }
@@ -362,11 +369,19 @@ final class PeerNetwork implements Network {
     }
 
     void deliverMessage(int peer, Envelope message) {
+        if (message.hasAdminRequest() && hasInvalidCredential(message.getAdminRequest())) {
+            send(peer, Lane.CONTROL, ClientRefusal.INVALID_CREDENTIAL.createReply(message.getAdminRequest()));
+            return;
+        }
         scheduler.runLogic(() -> {
             for (int i = 0; i < endpoints.size(); i++) {
                 endpoints.get(i).onMessage(peer, message);
             }
         });
+    }
+
+    private boolean hasInvalidCredential(AdminRequest request) {
+        return tls != null && !request.getCredentialId().isEmpty() && !tls.isValidCredential(request.getCredentialId());
     }
 
     /** Deferred, because a connection can close within a call from the logic. */

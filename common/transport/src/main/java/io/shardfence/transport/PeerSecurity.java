@@ -24,6 +24,11 @@ abstract class PeerSecurity {
         throw new IllegalStateException("a client has accepted a connection");
     }
 
+    /** Only a node receives requests. */
+    boolean isValidCredential(String credentialId) {
+        return false;
+    }
+
     void close() {}
 
     @SuppressWarnings("FutureReturnValueIgnored") // The listener cannot fail.

@@ -1,5 +1,6 @@
 package io.shardfence.protocol;
 
+import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.User;
@@ -101,6 +102,23 @@ public final class Users {
     public static User omitHashes(User user) {
         User.Builder copy = user.toBuilder();
         copy.getPasswordsBuilderList().forEach(UserPassword.Builder::clearSha256);
+        return copy.build();
+    }
+
+    /** Returns {@code reply} as a client may see it. A client compares topologies, so deltas must give it no table either. */
+    public static AdminReply omitUserTable(AdminReply reply) {
+        if (!reply.hasTopologyDeltas() && !reply.getTopology().hasUserTable()) {
+            return reply;
+        }
+        AdminReply.Builder copy = reply.toBuilder();
+        if (reply.hasTopology()) {
+            copy.getTopologyBuilder().clearUserTable();
+        } else {
+            copy.getTopologyDeltasBuilder()
+                    .getDeltasBuilderList()
+                    .forEach(delta ->
+                            delta.clearKeepsUserTable().getChangesBuilder().clearUserTable());
+        }
         return copy.build();
     }
 

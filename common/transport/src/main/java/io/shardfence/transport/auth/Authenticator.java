@@ -19,12 +19,12 @@ import org.jspecify.annotations.Nullable;
 public final class Authenticator {
     private final LongSupplier wallClockUs;
     private final FailedLogins failedLogins = new FailedLogins();
-    private final Principal nodePrincipal = new Principal(Users.NODE_KEY, UserRole.USER_ROLE_ADMIN);
+    private final Principal nodePrincipal = new Principal(Users.NODE_KEY, UserRole.USER_ROLE_ADMIN, Users.NODE_KEY);
 
     /** By the hash of the password, or by {@link Users#CLIENT_KEY}. The map is immutable. */
     private volatile Map<String, Principal> principals = Map.of();
 
-    private UserTable table = UserTable.getDefaultInstance();
+    private volatile UserTable table = UserTable.getDefaultInstance();
     /** By the name of the credential file. */
     private Map<String, String> fileHashes = Map.of();
 
@@ -90,6 +90,13 @@ public final class Authenticator {
         return principal;
     }
 
+    /** Returns whether a credential that any node has accepted is valid here. This node need not have the credential file that it names. */
+    public boolean isValidCredential(String credentialId) {
+        return Users.isReservedName(credentialId)
+                ? !table.getRetiredFilesList().contains(credentialId)
+                : principals.containsKey(credentialId);
+    }
+
     public static String getRemoteHost(Channel channel) {
         return channel.remoteAddress() instanceof InetSocketAddress address ? address.getHostString() : "unknown";
     }
@@ -112,9 +119,12 @@ public final class Authenticator {
         for (User user : Users.listUsers(table)) {
             for (String key : listKeys(user, nowUs)) {
                 Principal known = previous.get(key);
+                String credentialId = Users.isFileUser(user.getName()) ? user.getName() : key;
                 next.putIfAbsent(
                         key,
-                        known != null && known.isUser(user) ? known : new Principal(user.getName(), user.getRole()));
+                        known != null && known.isUser(user)
+                                ? known
+                                : new Principal(user.getName(), user.getRole(), credentialId));
             }
         }
         principals = next;

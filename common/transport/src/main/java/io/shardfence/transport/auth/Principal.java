@@ -14,12 +14,19 @@ public final class Principal {
 
     private final String name;
     private final UserRole role;
+    private final String credentialId;
     private final Set<Channel> channels = ConcurrentHashMap.newKeySet();
     private volatile boolean isRevoked;
 
-    Principal(String name, UserRole role) {
+    Principal(String name, UserRole role, String credentialId) {
         this.name = name;
         this.role = role;
+        this.credentialId = credentialId;
+    }
+
+    /** Returns the value for {@code AdminRequest.credential_id}. */
+    public String getCredentialId() {
+        return credentialId;
     }
 
     public String getName() {

@@ -71,7 +71,8 @@ record AdminHandlers(ClusterClient client, Supplier<List<WaitingGroup>> waitingG
     }
 
     private static AdminRequest stampCommand(AdminRequest request, HttpCaller caller) {
-        AdminRequest.Builder stamped = Users.stampCaller(request, caller::formatCaller).toBuilder();
+        AdminRequest.Builder stamped =
+                Users.stampCaller(request, caller::formatCaller).toBuilder().setCredentialId(caller.getCredentialId());
         if (request.hasCommand() && request.getCommand().getInvocation() == 0) {
             stamped.getCommandBuilder()
                     .setInvocation(ThreadLocalRandom.current().nextLong());
@@ -101,18 +102,9 @@ record AdminHandlers(ClusterClient client, Supplier<List<WaitingGroup>> waitingG
                         && command.getRotateUser().getPasswordSha256().isEmpty());
     }
 
-    /** GET /v1/users has the users without their hashes. */
-    private static AdminReply omitUserTable(AdminReply reply) {
-        return reply.getTopology().hasUserTable()
-                ? reply.toBuilder()
-                        .setTopology(reply.getTopology().toBuilder().clearUserTable())
-                        .build()
-                : reply;
-    }
-
     private CompletableFuture<Response> encodeReply(AdminRequest request, AdminReply reply, Executor encoder) {
         int status = getHttpStatus(request, reply);
-        Message body = addWaitingGroups(AdminRoutes.encodeReply(omitUserTable(reply)));
+        Message body = addWaitingGroups(AdminRoutes.encodeReply(Users.omitUserTable(reply)));
         String leaderId = String.valueOf(reply.getLeaderNode());
         return CompletableFuture.supplyAsync(
                 () -> Response.createJson(status, body)

@@ -15,6 +15,10 @@ record HttpCaller(
                 principal == null ? null : principal.getName(), claimedName.isEmpty() ? "http" : claimedName, host);
     }
 
+    String getCredentialId() {
+        return principal == null ? "" : principal.getCredentialId();
+    }
+
     /** Omits the token. */
     @Override
     public String toString() {
