@@ -21,34 +21,50 @@ Figures are of 0.5.0, unless they name another version.
 | Damage | A shard with no undamaged replica can be salvaged, but is not repaired in place. |
 | Rows | A row that is missing or outdated on one replica is read so from that replica by `GET` and `snapshot`, until a scrub, move or backup compares it. Rows of 0.6.2 and earlier have no checksum until they are overwritten. |
 | Rows | The comparison of a new replica leaves out staged copies, delete records and metadata. A voter that is rebuilt in place discards its rows before any comparison. A disputed range stays blocked while a voter is down. |
-| RESP | A half-close behind a fast backlog [once undid](bugs/half-close-proofs.md) a later write in 2 of 24 trials. One cause is fixed, but 180 later trials did not show the loss even without that fix. Pipelined writers of shared keys reach about 0.2 of the throughput of private keys. |
+| RESP | A half-close behind a fast backlog [once undid](bugs/half-close-proofs.md) a later write in 2 of 24 trials. One cause is fixed, but 180 later trials did not show the loss even without that fix. Pipelined writers of shared keys reach 0.2 to 0.33 of the throughput of private keys; [by reasoning](decisions/router-threads.md#shared-keys), the proofs allow 0.4 to 0.6. |
 | RESP | Hundreds of clients that each stall after 3 MiB block a router's large values for over a minute. `MGET` replies that together exceed the memory for connections end one after another. One connection's `RANGE`, `SCAN` and `DBSIZE` run one at a time. |
 | RESP | A value that `GETDEL` or `SET GET` returned stays in the shard's write records until that router's next write to the shard. |
-| Commit witnesses | `status` and `health` do not warn of a shard without witnesses. An upgraded shard has none before its first leader. Their cost was measured only in the simulator. |
-| Backup | Every 32nd backup is full and blocks increments, and layers are not merged, so at 100 TB a schedule misses a recovery point of 5 minutes. `recover --coordinators` loses the schedule. Each scheduled job stays in `jobs` and the audit log. |
-| Backup | One server checks the existence of every file for each backup. A verification on the servers is not paced. The cut of a job has run with at most 24 shards. |
+| Commit witnesses | An upgraded shard has none before its first leader. In one run they added 1 to 24% to the median of writes, and 15 to 49% to their p99. |
+| Users | Roles have no key prefixes. Reads and writes of rows are not audited, and the records of `export`, `import` and `snapshot` come from the command. The client's jar is not published. |
+| Monitoring | No metric has the timeouts of Java clients, or the latency of `SCAN` and `RANGE`. `web-page.png` shows the page of 0.6.2. |
+| Backup | No backup runs during a full one. A scheduled backup can be published on a missing base file, until the next verification. An unconfirmed shard stays so until `backup --full`. |
+| Backup | Verifications and merges follow `--server-rate`, but not the latency budget. A schedule repeats the attempts with short pauses for each backup. Completing a backup that failed after its commit checks every file on one server. An export runs on one thread. |
 | Loads | `import` and `restore DIR` need their command until the end. The pin of a restore whose command was closed stays. Each segment of an import fails its shard's open watches. |
-| Loads | After SIGKILL of `import --overwrite`, its job [still writes](bugs/killed-import-overwrites.md) the rows that the servers have read, which can replace a later write or small import of those keys. |
-| Backup | By reading, a schedule does not detect a server that sees a later copy of the repository, and `--keep-within` alone keeps no earlier backup after a longer gap. |
-| Repair | In the simulator, a rebuild that is far slower than its shard's writes [starts over for ever](decisions/check-0.7-moves.md). Above a mean of 12 copysets a server, a repair copies up to 1.5 times the lost replicas. |
+| Loads | By reading, a replica that lacks a row exactly at the limit of a page could [decide differently](bugs/import-merge-checksum.md#what-stays) between a switch and a merge. |
+| Repair | Above a mean of 12 copysets a server, a repair copies up to 1.5 times the lost replicas. |
 | Upgrades | The first start after 0.6.2 needs up to 32 MiB for a copy of the newest log segment, and its warning understates that. |
 | Volumes | Seen once under overload: reads were `UNAVAILABLE` [just after](decisions/check-0.7-volumes.md#unexplained) `restore --volumes` had exited 0. A power cut a second after a restore that one node missed needs the command again. |
-| Coordinators | A shard without a leader blocks `recover --coordinators`. A server that misses two recoveries must be emptied. Empty coordinators lose settings, outcomes, the audit log and known repositories. |
+| Coordinators | A shard without a leader blocks `recover --coordinators` until `recover --lost-nodes`. A server that misses two recoveries must be emptied. Empty coordinators lose settings, outcomes, the audit log and known repositories. |
 | Coordinators | After a power cut, one broken link between two of three coordinators, or between two servers that share half of the witness shards, keeps the whole cluster from serving. If half of the witness shards are lost for good, no stop is OK. |
-| Upgrades | No test fails if a change lacks its gate, and no metric shows versions. |
+| Upgrades | No test fails if a change lacks its gate. |
 | Backup | The first backup after an upgrade, a recreation or the loss of all coordinators cannot notice a mount that is missing on every machine. |
 | Scale | The leader's ticks, `status` and the balancer visit all shards: with 10,000 an idle coordinator takes 15% of a core, and a turn up to 353 ms. Its TLS handshakes have no limit. |
-| Repair | The planner does not know which links work, so a replica that is cut off from its leader can get a successor that is cut off too. |
 | Recovery | A group of three still [waits](../docs/internals/recovery.md) if a second replica crashes within 2 minutes of a silent death, or if one of three machines that each run a coordinator and a server stays off after all stopped. |
-| Store | A long reader pins other ranges too if its changed rows do not fit twice. Opening a rebuilt replica scans metadata on the event loop. An ingestion waits for a compaction. Some aborts are followed by 300 MiB of compaction. |
-| Splits | Splitting 1.8 million chunks blocks the coordinator for 0.15 to 0.5 s. The mean chunk stays between 48 and 96 MiB. The reads that measure the halves go on under a hold. |
+| Store | A long reader pins other ranges too if its changed rows do not fit twice. Opening a rebuilt replica scans metadata on the event loop. An ingestion waits for a compaction. Some aborts are followed by 300 MiB of compaction. At 40,000 table files, each flush and each ingestion of a moved chunk takes [50 to 100 ms](decisions/dense-servers.md). |
+| Splits | A shard visits each of its occupied chunks in one turn. The mean chunk stays between 48 and 96 MiB. The reads that measure the halves go on under a hold. |
 | Backup | One write took 400 ms during `backup --output` at 400 shards; the cause is unknown. |
 | Placement | Retired shards keep their empty replicas. Shards on the same servers still exchange chunks. |
 | Page | Only the latest 100 to 200 ended jobs are listed. |
+| Code | Three relays, two hedging clients and two histories of leaderships [remain separate](decisions/package-layers.md#what-was-not-unified). `RaftGroup` has about 730 lines. |
+| Manual | It has about 77,000 words, against an aim of 30,000. The reference and most pages on internals are dense, and no newcomer has tried it. |
 
 ## Missed targets
 
 [Transfers](../docs/internals/transfers.md#measured) and [benchmarks](../docs/performance.md) have the figures, and [slow-pairs.md](decisions/slow-pairs.md) the bottlenecks.
+
+These are of 0.7.0:
+
+| Target | State | What stands in the way |
+|---|---|---|
+| Chunk moves: 1,200 MiB/s, 15 CPU-s/GiB, and 5 ms more at p99 | 451 to 525, 33 to 44, and 17 to 30 ms more | The shared disk allows 570 to 680 MiB/s. [Exports](decisions/move-cost.md) take 16 CPU-s/GiB, and [two peaks](decisions/move-latency.md) of latency remain in a process's first move. |
+| Repair: 1,500 MiB/s and 6 CPU-s/GiB | 705 and 9.2, by the slope of single runs | [The comparison's two scans](decisions/repair-cost.md), and transfers that wait |
+| Tiny chunks within the latency bound | 37,600 a second, but at a p99 of 16 to 21 ms against 6 to 10 | Not traced |
+| Full backup: 800 MiB/s and 6 CPU-s/GiB | 193 and 26, at 700 MiB | [Two scans](decisions/upload-cost.md) alone take more than 6. |
+| Restore: 1,000 MiB/s and 10 CPU-s/GiB; import: 400 and 40 | 534 and 31; 183 and 79 | [Building the files](decisions/loads.md#results). Half of the import's command is the parsing of JSON, and a third compression. |
+| Time to safe on `archive`: 10 ms, and 20 under `kill -9` | 33 and 51, in one traced run | A stop without any drain [would take 22](decisions/drain-trace.md). |
+| Thousands a second: 1,400 `GET`s, 370 `SET`s, 250 replicated `SET`s | 872, 114 and 101, in single runs of seconds | [One logic thread and one writer](decisions/router-threads.md#what-stands-in-the-way) |
+
+These are of 0.5.0:
 
 | Target | State |
 |---|---|
@@ -82,7 +98,7 @@ Since 0.4.0:
 - The rebuild of a lagging replica begins only after its source has read all its rows.
 - New clusters scatter their shards less, so by reasoning a server with many replicas is repaired from 2 to 4 peers.
 - On one machine, write p99 during a move was 14 to 23 ms against 12 to 13, at the same rate.
-- A rebuild ingests one file at a time. 0.4.0 once repaired at 130 MiB/s where 0.5.0 reached 94, on links that measured faster.
+- 0.4.0 once repaired at 130 MiB/s where 0.5.0 reached 94, on links that measured faster.
 
 Since 0.5.0, the fixes have [cost](measurements/releases.md#one-build-against-another) about a tenth of peak writes and a third of the moves of tiny chunks. In 0.6.0, before the log's second sync, that was 11% and 9%.
 
@@ -93,23 +109,21 @@ With 700 MiB of rows, a full backup takes about 40% more CPU time than in 0.6.2,
 
 ## Not built
 
-- A server's logic uses one core, and `runtime/server` still depends on `verification/fakes`.
-- HTTP restore, export and import run in a child JVM. `--as-of`, `export --since-backup`, `--prefix` and `--keys-file` do not exist.
+- A server's shards, Raft, Java clients and traffic between servers use one thread, and its store one writer.
 - `snapshot` needs a hold for its whole duration. Snapshot files and salvage have no HTTP routes.
 - The upgrade from 0.2.0 reads every row.
-- Users and roles, a small client artifact, and `recover --lost-nodes`.
-- Tiny moves are not batched, one copy exports on one core, and nobody takes over the work of a slow recipient.
+- A drain moves tiny chunks one by one, and nobody takes over the work of a slow recipient.
 
 ## Not verified
 
 - The tests of seven faults of 0.3.0 do not build on it, so [their inputs](decisions/faults-of-0.3.md) were given to its processes instead.
 - The model has no exports by followers. The seeded runs never make a fetch leave a busy source; only a unit test does.
 - `TraceConformanceTest` leaves out restore seeds, because the model of moves has no step for a load. No trace is checked against `load.pml`.
-- The black-box scenario `overload` has not run since routers slow their clients, and it now also passes if the load generator is too slow.
 - No test rolls a real cluster back between a backup's preparation and its cut. Restores were not tried with TLS or with faults of S3.
 - No test changes the throttle of a job that data directory 5, 6 or 7 began. The test of the peers of added shards covers only the placement without copysets.
-- The simulator's `TransactionWorkload` records a write whose previous value was lost as `UNKNOWN`, where it recorded a definite outcome, so the loss of that write can pass.
-- The simulator no longer sends writes with the token of a superseded restore, and takes a restore's loaded rows from the shards' state, not from acknowledgements.
+- The simulator takes a restore's loaded rows from the shards' state, not from acknowledgements. It changes no users, its merges have no rows, and its random campaigns lose no node for good.
+- No move of over 3 GiB on one machine, no move with TLS there, no server with 100 GiB, and no `compare-peers` with JSON rows was timed. Serving was timed only with 256-byte rows in memory.
+- Grafana has not loaded the dashboard; only its queries ran. The costs of the latency counters and of the client jar's TLS were not measured.
 - The whole of `.ci/run` was not run on 2 cores.
 - No test bounds write p99 for link and disk together. The delivery of `--latency-budget` is tested only against fake shards.
 - The cost of splits to writes and routing was not measured. The backup routes were not tried with credentials, nor the exit code 75 of `backup --output`.
@@ -119,5 +133,5 @@ With 700 MiB of rows, a full backup takes about 40% more CPU time than in 0.6.2,
 - No run on 1,000 machines, on AArch64, under a real cgroup limit, or under systemd with the new unit.
 - No test fails if the `snapshot` command [omits its check](decisions/test-change-review-0.7.md) of the shard's entries.
 - Seen once: the process of a paused server vanished during a [check of RESP](decisions/check-0.7-resp.md).
-- `watch.pml` has one key. The confirmation of backups and of delete records, the skipping of table files and the checks of long commands have no model. Formation permits are argued, not model-checked. The model of table files has no change of members.
+- `watch.pml` has one key. Parallel exports, the correction of ownership after `recover --lost-nodes`, the skipping of table files and the checks of long commands have no model. Formation permits are argued, not model-checked. The model of table files has no change of members.
 - That a revocation ends with a membership change is argued, not model-checked.
