@@ -11,6 +11,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import io.shardfence.storage.LocalTransfer;
+import io.shardfence.protocol.wire.TableFile;
+import io.shardfence.protocol.env.StoreSnapshot;
+import io.shardfence.protocol.env.StorePage;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
@@ -121,6 +125,31 @@ class MovedTablesTest {
                     driver.store.getDatabase().rocks.getApproximateSizes(ranges, SizeApproximationFlag.INCLUDE_FILES);
                     return driver.sumTableBytes() < 100_000;
                 });
+            }
+        }
+    }
+
+    /** Such a store's sequence number is 0. See journal/bugs/snapshot-at-sequence-0.md. */
+    @Test
+    void snapshotOfAStoreWithOnlyIngestedRowsKeepsTheRowsThatAreDeletedLater() {
+        try (StoreDriver source = new StoreDriver(directory.resolve("source"), SmallStores::open);
+                StoreDriver driver = new StoreDriver(directory.resolve("target"), SmallStores::openWithoutReclamation)) {
+            source.loadRows(COPY, FILE_ROW_COUNT);
+            KeyRange range = StoreDriver.createRange(COPY, 0, FILE_ROW_COUNT);
+            TableFile table = source.exportRows(range, COPY).table();
+            LocalTransfer.copyExport(source.store.getTableFiles(), driver.store.getTableFiles(), table);
+            driver.store.ingestTable(table.getId(), null, succeeded -> {});
+            driver.flush();
+            assertThat(driver.store.getDatabase().rocks.getLatestSequenceNumber()).isZero();
+
+            try (StoreSnapshot snapshot = driver.store.openSnapshot(range)) {
+                driver.store.delete(StoreDriver.createKey(COPY, 1));
+                driver.flush();
+                driver.compactAllLevels();
+
+                StorePage page = driver.waitForResult(
+                        onPage -> snapshot.readPage(List.of(range), FILE_ROW_COUNT, Integer.MAX_VALUE, onPage));
+                assertThat(page.keys().size()).isEqualTo(FILE_ROW_COUNT);
             }
         }
     }

@@ -201,11 +201,16 @@ class SpaceReclamationTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void versionsThatReachedTheLastLevelUnderASnapshotComeBackOnceItCloses(boolean overwrites) {
-        try (StoreSnapshot unused = driver.store.openSnapshot(ALL_ROWS)) {
+        try (StoreSnapshot snapshot = driver.store.openSnapshot(ALL_ROWS)) {
             shrinkThreeQuarters(overwrites);
             driver.flush();
             driver.compactAllLevels();
             assertThat(driver.sumTableBytes()).isGreaterThan(ROW_COUNT * ROW_BYTES);
+            // That sum includes the compaction's inputs until they are unlinked, so it does not prove that the versions are live.
+            StorePage page = driver.waitForResult(
+                    onPage -> snapshot.readPage(List.of(ALL_ROWS), ROW_COUNT, Integer.MAX_VALUE, onPage));
+            assertThat(page.values().stream().filter(value -> value.length == ROW_BYTES).count())
+                    .isEqualTo(ROW_COUNT);
         }
 
         waitForReclaimedRows(ROW_COUNT * 3 / 4);

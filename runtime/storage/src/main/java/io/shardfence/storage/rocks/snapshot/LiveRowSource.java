@@ -4,6 +4,7 @@ import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.storage.rocks.database.StateDatabase;
 import io.shardfence.storage.rocks.view.RowCursor;
 import io.shardfence.storage.rocks.view.SnapshotView;
+import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractTableFilter;
@@ -20,7 +21,7 @@ public final class LiveRowSource implements RowSource {
     }
 
     /** Runs on the writer thread. */
-    public void openView(KeyRange range) {
+    public void openView(KeyRange range) throws RocksDBException, IOException {
         view.complete(context.writer().openView(RowCursor.excludeReservedKeys(range)));
     }
 

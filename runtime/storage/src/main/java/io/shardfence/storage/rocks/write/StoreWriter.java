@@ -6,6 +6,7 @@ import io.shardfence.storage.rocks.database.BackgroundErrors;
 import io.shardfence.storage.rocks.database.ManifestMarker;
 import io.shardfence.storage.rocks.database.RocksExtensions;
 import io.shardfence.storage.rocks.database.StateDatabase;
+import io.shardfence.storage.rocks.database.StoreRecord;
 import io.shardfence.storage.rocks.database.StoreThreads;
 import io.shardfence.storage.rocks.monitor.BackgroundMonitor;
 import io.shardfence.storage.rocks.overlay.Ingestion;
@@ -128,7 +129,12 @@ public final class StoreWriter {
     }
 
     /** Returns {@code range} as the logic saw it after the staged writes. */
-    public SnapshotView openView(KeyRange range) {
+    public SnapshotView openView(KeyRange range) throws RocksDBException, IOException {
+        if (database.rocks.getLatestSequenceNumber() == 0) {
+            // Compaction takes a snapshot at sequence number 0 for none, and drops its ingested rows once they are deleted. A store
+            // without a write has no record, so this deletion only advances the number.
+            writeBatch(List.of(new Write.Point(0, StoreRecord.KEY, null)));
+        }
         SortedOverlay overlay = new SortedOverlay(range, deletedRanges.getPublishedRanges());
         stagedWrites.subList(indexedWriteCount, stagedWrites.size()).forEach(stagedIndex::apply);
         indexedWriteCount = stagedWrites.size();
