@@ -2,14 +2,26 @@ package io.shardfence.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor.JavaType;
+import com.google.protobuf.DynamicMessage;
 import com.google.protobuf.UnknownFieldSet;
+import com.google.protobuf.UnknownFieldSet.Field;
+import io.shardfence.protocol.wire.CoordinatorEntry;
+import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.ShardEntry;
 import io.shardfence.protocol.wire.Transaction;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
 class UnknownFieldsTest {
@@ -69,5 +81,71 @@ class UnknownFieldsTest {
         assertThat(UnknownFields.discardFields(known)).isSameAs(known);
         assertThat(UnknownFields.findField(extended)).isEqualTo("field 9000 of CopyDirective");
         assertThat(UnknownFields.discardFields(extended).toByteString()).isEqualTo(known.toByteString());
+    }
+
+    /** Protobuf's parser is the reference. A known number with another wire type is also an unknown field to it. */
+    @Test
+    void scanAgreesWithTheParserForEveryFieldAndWireType() throws IOException {
+        Set<Descriptor> visitedTypes = new HashSet<>();
+        for (Descriptor type :
+                List.of(Envelope.getDescriptor(), ShardEntry.getDescriptor(), CoordinatorEntry.getDescriptor())) {
+            checkFields(type, type, UnaryOperator.identity(), visitedTypes);
+        }
+        assertThat(visitedTypes).hasSizeGreaterThan(100);
+    }
+
+    /** {@code wrapper} nests a message of {@code type} in one of {@code root}. */
+    private static void checkFields(
+            Descriptor root, Descriptor type, UnaryOperator<ByteString> wrapper, Set<Descriptor> visitedTypes)
+            throws IOException {
+        if (!visitedTypes.add(type)) {
+            return;
+        }
+        for (FieldDescriptor field : type.getFields()) {
+            List<Field.Builder> values = new ArrayList<>(List.of(
+                    Field.newBuilder().addVarint(0),
+                    Field.newBuilder().addVarint(9_000),
+                    Field.newBuilder().addVarint(-1),
+                    Field.newBuilder().addFixed32(1),
+                    Field.newBuilder().addFixed64(1),
+                    Field.newBuilder().addGroup(LATER_FIELD),
+                    Field.newBuilder().addLengthDelimited(ByteString.EMPTY)));
+            if (field.getJavaType() == JavaType.ENUM) {
+                values.add(Field.newBuilder().addLengthDelimited(ByteString.copyFrom(new byte[] {0, 127})));
+            }
+            for (Field.Builder value : values) {
+                ByteString bytes = encodeField(field, value);
+                ByteString wrapped = wrapper.apply(bytes);
+                DynamicMessage parsed = DynamicMessage.parseFrom(type, bytes);
+                assertThat(UnknownFields.findField(root, wrapped) != null)
+                        .as("%s with the bytes %s", field.getFullName(), bytes)
+                        .isEqualTo(!parsed.getUnknownFields().isEmpty() || hasUnknownEnumValue(parsed, field));
+                assertThat(UnknownFields.findField(root, wrapped.concat(LATER_FIELD.toByteString())))
+                        .as("a field after %s", field.getFullName())
+                        .isNotNull();
+            }
+            if (field.getJavaType() == JavaType.MESSAGE) {
+                checkFields(
+                        root,
+                        field.getMessageType(),
+                        bytes -> wrapper.apply(
+                                encodeField(field, Field.newBuilder().addLengthDelimited(bytes))),
+                        visitedTypes);
+            }
+        }
+    }
+
+    private static boolean hasUnknownEnumValue(DynamicMessage message, FieldDescriptor field) {
+        List<?> values = field.isRepeated() ? (List<?>) message.getField(field) : List.of(message.getField(field));
+        return values.stream()
+                .anyMatch(value -> value instanceof EnumValueDescriptor enumValue
+                        && field.getEnumType().findValueByNumber(enumValue.getNumber()) == null);
+    }
+
+    private static ByteString encodeField(FieldDescriptor field, Field.Builder value) {
+        return UnknownFieldSet.newBuilder()
+                .addField(field.getNumber(), value.build())
+                .build()
+                .toByteString();
     }
 }

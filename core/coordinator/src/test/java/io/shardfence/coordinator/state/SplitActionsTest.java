@@ -71,6 +71,38 @@ class SplitActionsTest {
         }
     }
 
+    /** A bitmap has a container for each 65,536 chunks. Runs begin and end at their edges, and two splits may be pending. */
+    @Test
+    void lazySplitKeepsRunsAtTheEdgesOfBitmapContainers() {
+        int containerChunkCount = 1 << 16;
+        for (int seed = 0; seed < 4; seed++) {
+            Random random = new Random(seed);
+            int firstCount = containerChunkCount + seed % 3 - 1;
+            StateScript large = new StateScript(firstCount, 3 * containerChunkCount - firstCount, 0);
+            int[] parents = IntStream.range(0, 3 * containerChunkCount)
+                    .map(chunk -> chunk < firstCount ? 0 : 1)
+                    .toArray();
+            for (int step = 0; step < 8 * seed; step++) {
+                int edge = containerChunkCount / 2 * random.nextInt(7);
+                int chunk = Math.floorMod(edge + random.nextInt(4) - 2, parents.length);
+                parents[chunk] = (parents[chunk] + 1) % 3;
+                long moveId = large.openMove(chunk, parents[chunk], "");
+                large.commitMove(moveId);
+                large.closeMove(moveId);
+            }
+            int splitCount = 1 + seed % 2;
+            for (int index = 0; index < splitCount; index++) {
+                assertThat(large.splitChunks(parents.length << index)).isTrue();
+            }
+            int[] expected = IntStream.range(0, parents.length << splitCount)
+                    .map(chunk -> parents[chunk >> splitCount])
+                    .toArray();
+            assertOwners(large.state.map, expected);
+            large.restoreFromCheckpoint();
+            assertOwners(large.state.map, expected);
+        }
+    }
+
     private static void assertOwners(ChunkMap map, int[] expected) {
         assertThat(IntStream.range(0, expected.length).map(map::getOwner).toArray())
                 .isEqualTo(expected);

@@ -3,6 +3,10 @@ package io.shardfence.storage.rocks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.protocol.env.KeyRange;
+import io.shardfence.protocol.env.StorePage;
+import io.shardfence.protocol.env.StoreSnapshot;
+import io.shardfence.protocol.wire.TableFile;
+import io.shardfence.storage.LocalTransfer;
 import io.shardfence.storage.rocks.database.LiveTable;
 import io.shardfence.storage.rocks.database.StateDatabase;
 import io.shardfence.storage.rocks.reclaim.SmallFileMerger;
@@ -11,10 +15,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
-import io.shardfence.storage.LocalTransfer;
-import io.shardfence.protocol.wire.TableFile;
-import io.shardfence.protocol.env.StoreSnapshot;
-import io.shardfence.protocol.env.StorePage;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
@@ -133,14 +133,16 @@ class MovedTablesTest {
     @Test
     void snapshotOfAStoreWithOnlyIngestedRowsKeepsTheRowsThatAreDeletedLater() {
         try (StoreDriver source = new StoreDriver(directory.resolve("source"), SmallStores::open);
-                StoreDriver driver = new StoreDriver(directory.resolve("target"), SmallStores::openWithoutReclamation)) {
+                StoreDriver driver =
+                        new StoreDriver(directory.resolve("target"), SmallStores::openWithoutReclamation)) {
             source.loadRows(COPY, FILE_ROW_COUNT);
             KeyRange range = StoreDriver.createRange(COPY, 0, FILE_ROW_COUNT);
             TableFile table = source.exportRows(range, COPY).table();
             LocalTransfer.copyExport(source.store.getTableFiles(), driver.store.getTableFiles(), table);
             driver.store.ingestTable(table.getId(), null, succeeded -> {});
             driver.flush();
-            assertThat(driver.store.getDatabase().rocks.getLatestSequenceNumber()).isZero();
+            assertThat(driver.store.getDatabase().rocks.getLatestSequenceNumber())
+                    .isZero();
 
             try (StoreSnapshot snapshot = driver.store.openSnapshot(range)) {
                 driver.store.delete(StoreDriver.createKey(COPY, 1));

@@ -206,10 +206,13 @@ class SpaceReclamationTest {
             driver.flush();
             driver.compactAllLevels();
             assertThat(driver.sumTableBytes()).isGreaterThan(ROW_COUNT * ROW_BYTES);
-            // That sum includes the compaction's inputs until they are unlinked, so it does not prove that the versions are live.
+            // That sum includes the compaction's inputs until they are unlinked, so it does not prove that the versions
+            // are live.
             StorePage page = driver.waitForResult(
                     onPage -> snapshot.readPage(List.of(ALL_ROWS), ROW_COUNT, Integer.MAX_VALUE, onPage));
-            assertThat(page.values().stream().filter(value -> value.length == ROW_BYTES).count())
+            assertThat(page.values().stream()
+                            .filter(value -> value.length == ROW_BYTES)
+                            .count())
                     .isEqualTo(ROW_COUNT);
         }
 

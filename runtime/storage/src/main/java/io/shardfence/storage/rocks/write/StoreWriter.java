@@ -131,7 +131,8 @@ public final class StoreWriter {
     /** Returns {@code range} as the logic saw it after the staged writes. */
     public SnapshotView openView(KeyRange range) throws RocksDBException, IOException {
         if (database.rocks.getLatestSequenceNumber() == 0) {
-            // Compaction takes a snapshot at sequence number 0 for none, and drops its ingested rows once they are deleted. A store
+            // Compaction takes a snapshot at sequence number 0 for none, and drops its ingested rows once they are
+            // deleted. A store
             // without a write has no record, so this deletion only advances the number.
             writeBatch(List.of(new Write.Point(0, StoreRecord.KEY, null)));
         }
