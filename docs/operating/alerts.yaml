@@ -121,7 +121,7 @@ groups:
         expr: |
           up{job=~"shardfence.*"} == 0
           and on (job) max by (job) (up) == 1
-          unless on (job, instance) label_replace(shardfence_node_alive == 0, "instance", "$1", "node", "(.*)")
+          unless on (job, instance) label_replace(max by (job, node) (shardfence_node_alive) == 0, "instance", "$1", "node", "(.*)")
         for: 2m
         labels: {severity: warning}
         annotations:
@@ -232,7 +232,7 @@ groups:
         expr: max by (job) (shardfence_scrub_saved_files) > 0
         labels: {severity: warning}
         annotations:
-          summary: "Replicas held different rows, and each has saved its own."
+          summary: "Servers have saved rows in saved-rows/, because replicas differed or `recover` took chunks from a shard."
           runbook_url: docs/operating/runbooks.md#shardfencereplicasdiffered
       - alert: ShardfenceScrubOverdue
         expr: max by (job) (shardfence_scrub_age_seconds) > 10 * 86400

@@ -111,8 +111,8 @@ public final class RecoverCommand extends ChangeCommand {
                 admin,
                 getClusterFile(),
                 getTimeout(),
-                groups -> printNotice(
-                        "Giving up " + lostNodes.joinNames() + ":\n" + LostNodesText.describeGroups(groups)));
+                groups -> getErr().println("Giving up " + Text.escapeUnprintable(lostNodes.joinNames()) + ":\n"
+                        + LostNodesText.describeGroups(groups)));
         printResult(
                 reply,
                 () -> LostNodesText.describeGroups(reply.getGroupsList()) + "\n"
@@ -156,7 +156,7 @@ public final class RecoverCommand extends ChangeCommand {
         }
         String recovered = "Recovered " + Text.formatCount(result.getRecoveredGroupsCount(), "replica") + ".";
         return result.getRefusedGroupsCount() == 0
-                ? recovered
+                ? recovered + " Check `status`: it names the ranges whose rows an old disk has lost in a move."
                 : recovered + " Trusting their disks cannot help "
                         + Text.formatCount(result.getRefusedGroupsCount(), "replica") + ".\n"
                         + WaitingGroups.describeGroups(result.getRefusedGroupsList())

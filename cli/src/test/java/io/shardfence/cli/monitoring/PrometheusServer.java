@@ -90,6 +90,14 @@ final class PrometheusServer implements AutoCloseable {
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 
+    List<String> listRuleErrors() throws IOException, InterruptedException {
+        HttpRequest request = HttpRequest.newBuilder(URI.create("http://" + address + "/api/v1/rules"))
+                .build();
+        return JsonValues.parseValue(
+                        HTTP.send(request, HttpResponse.BodyHandlers.ofString()).body())
+                .findValuesAsText("lastError");
+    }
+
     @Override
     public void close() {
         process.destroyForcibly().onExit().join();

@@ -37,6 +37,9 @@ class PrometheusTest {
             cluster.runCli("balancer", "set", "--repair-timeout", "2s").expectExitCode(0);
             cluster.killNode("server-5");
             waitForAlerts(prometheus, "CommitWitnessesMissing", "NodeDown");
+            // A rule that fails keeps its last alerts. ScrapeFailing once did so whenever several coordinators reported
+            // a dead node.
+            assertThat(prometheus.listRuleErrors()).isEmpty();
             TestCluster.waitUntil(
                     "the repair ends", () -> cluster.runCli("health").exitCode() == 0);
             assertThat(cluster.runCli("health", "--strict").expectExitCode(3).out())

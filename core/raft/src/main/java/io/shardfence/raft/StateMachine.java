@@ -91,5 +91,13 @@ public interface StateMachine {
 
         /** {@link #open} has met damage. The replica has no machine until its rebuild ends. */
         default void onDamagedState(int group) {}
+
+        /**
+         * Returns the command that tells a machine that its group may have lost committed entries, or an empty one if it need not
+         * know. {@code id} is random, and not 0.
+         */
+        default ByteString createRollbackCommand(long id) {
+            return ByteString.EMPTY;
+        }
     }
 }

@@ -56,9 +56,18 @@ final class SavedRowFiles implements SavedRows {
 
     @Override
     public void appendRows(String name, List<Row> rows, Runnable onWritten) {
+        scheduleWrite(name, rows, MAX_TOTAL_BYTES, onWritten);
+    }
+
+    @Override
+    public void appendIrreplaceableRows(String name, List<Row> rows, Runnable onWritten) {
+        scheduleWrite(name, rows, Long.MAX_VALUE, onWritten);
+    }
+
+    private void scheduleWrite(String name, List<Row> rows, long maxTotalBytes, Runnable onWritten) {
         long maxBytes = availableBytes.getAsLong();
         fileExecutor.execute(() -> {
-            runUnlessFailed(name, () -> writeRows(name, rows, maxBytes));
+            runUnlessFailed(name, () -> writeRows(name, rows, maxBytes, maxTotalBytes));
             logicExecutor.execute(onWritten);
         });
     }
@@ -70,7 +79,7 @@ final class SavedRowFiles implements SavedRows {
                 Path path = directory.resolve(name + FINISHED_SUFFIX);
                 Files.move(getUnfinishedPath(name), path, StandardCopyOption.ATOMIC_MOVE);
                 DurableFiles.syncDirectory(directory);
-                LOG.error("the replicas of a shard differ; this server's rows of that range are saved in {}", path);
+                LOG.error("rows that differ between replicas, or that a recovery deletes, are saved in {}", path);
             });
             boolean saved = !failedNames.contains(name);
             deleteUnfinishedFile(name);
@@ -120,7 +129,7 @@ final class SavedRowFiles implements SavedRows {
         return children != null && children.length > 0;
     }
 
-    private void writeRows(String name, List<Row> rows, long maxBytes) throws IOException {
+    private void writeRows(String name, List<Row> rows, long maxBytes, long maxTotalBytes) throws IOException {
         ByteArrayOutputStream lines = new ByteArrayOutputStream();
         try (RowLineWriter writer = new RowLineWriter(lines)) {
             for (Row row : rows) {
@@ -129,8 +138,8 @@ final class SavedRowFiles implements SavedRows {
         }
         if (lines.size() > maxBytes) {
             throw new IOException("the disk is nearly full");
-        } else if (streamFiles("").mapToLong(File::length).sum() + lines.size() > MAX_TOTAL_BYTES) {
-            throw new IOException("the directory would exceed its limit of " + MAX_TOTAL_BYTES + " bytes");
+        } else if (streamFiles("").mapToLong(File::length).sum() + lines.size() > maxTotalBytes) {
+            throw new IOException("the directory would exceed its limit of " + maxTotalBytes + " bytes");
         }
         DurableFiles.createDirectories(directory);
         Files.write(getUnfinishedPath(name), lines.toByteArray(), CREATE, APPEND, DSYNC);
@@ -143,7 +152,7 @@ final class SavedRowFiles implements SavedRows {
             }
         } catch (IOException e) {
             failedNames.add(name);
-            LOG.error("cannot save the differing rows {} in {}: {}", name, directory, e.toString());
+            LOG.error("cannot save the rows {} in {}: {}", name, directory, e.toString());
         }
     }
 

@@ -26,6 +26,11 @@ public final class FakeSavedRows implements SavedRows {
     }
 
     @Override
+    public void appendIrreplaceableRows(String name, List<Row> rows, Runnable onWritten) {
+        appendRows(name, rows, onWritten);
+    }
+
+    @Override
     public void finishFile(String name, Consumer<Boolean> onResult) {
         List<Row> rows = unfinishedFiles.remove(name);
         disk.scheduleTableOperation(process, () -> {

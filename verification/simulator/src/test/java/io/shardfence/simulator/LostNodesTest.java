@@ -114,6 +114,9 @@ class LostNodesTest {
 
         assertThat(getLoss(reply)).isEqualTo(DATA_LOSS_TOTAL);
         assertThat(reply.getProblem()).contains("no replica of shard 0 survives");
+        assertThat(script.simulation.readStatus().getWarningsList())
+                .anyMatch(warning -> warning.startsWith("every voter of shard 0 is lost for good"))
+                .noneMatch(warning -> warning.startsWith("no quorum"));
     }
 
     @ParameterizedTest

@@ -58,13 +58,14 @@ final class Directives {
         long doubtId = context.reports().getReport(shard).getOwnershipDoubtId();
         // A receipt that the shard may have lost must first end in an abort or a commit.
         if (doubtId != 0 && copies.stream().noneMatch(tracked -> tracked.hasUndecidedReceipt(shard))) {
-            directive.setOwnershipCorrection(createCorrection(context.state().map, shard, doubtId));
+            directive.setOwnershipCorrection(
+                    createCorrection(context.state().map, shard, doubtId).setTimeUs(context.getNowUs()));
         }
         copies.forEach(tracked -> directive.addCopies(createCopyDirective(tracked, shard, doubtId != 0)));
         return directive.build();
     }
 
-    private static OwnershipCorrection createCorrection(ChunkMap map, int shard, long doubtId) {
+    private static OwnershipCorrection.Builder createCorrection(ChunkMap map, int shard, long doubtId) {
         OwnershipCorrection.Builder correction =
                 OwnershipCorrection.newBuilder().setDoubtId(doubtId).setMapVersion(map.getVersion());
         int start = map.findNextChunk(shard, 0);
@@ -76,7 +77,7 @@ final class Directives {
             correction.addOwnedChunks(ChunkSpace.createRange(start, end));
             start = map.findNextChunk(shard, end);
         }
-        return correction.build();
+        return correction;
     }
 
     private static CopyDirective createCopyDirective(TrackedCopy tracked, int shard, boolean needsRanges) {

@@ -296,7 +296,7 @@ public record HealthQueries(LeaderContext context, HealthProber prober) {
             outage = "it is forming";
         } else if (group != Groups.COORDINATOR
                 && context.reports().getReport(group).getOwnershipDoubtId() != 0) {
-            outage = "after `recover --lost-nodes` it waits for the coordinators to confirm its chunks";
+            outage = "after `recover` it waits for the coordinators to confirm its chunks";
         } else if (group != Groups.COORDINATOR
                 && context.liveness()
                         .getRecentHeartbeat(context.reports().getLeaderNode(group))

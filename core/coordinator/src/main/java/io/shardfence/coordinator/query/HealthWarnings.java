@@ -5,6 +5,7 @@ import io.shardfence.coordinator.context.ServerStates;
 import io.shardfence.coordinator.state.Membership;
 import io.shardfence.protocol.Defaults;
 import io.shardfence.protocol.Groups;
+import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.RecoveryAdvice;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
@@ -26,6 +27,16 @@ record HealthWarnings(LeaderContext context, List<GroupCondition> groups) {
     List<String> describeWarnings() {
         List<String> warnings = new ArrayList<>();
         describeLostQuorums().ifPresent(warnings::add);
+        List<String> lostShards = groups.stream()
+                .filter(this::hasOnlyLostVoters)
+                .map(group -> Groups.formatName(group.group()))
+                .toList();
+        if (!lostShards.isEmpty()) {
+            warnings.add("every voter of " + joinNames(lostShards)
+                    + " is lost for good. If `recover --lost-nodes` has found no survivor,"
+                    + " `salvage` every shard into a new cluster, and import the lost ranges from a backup");
+        }
+        describeIncompleteRanges().ifPresent(warnings::add);
         List<String> lostNames = context.state().getTopology().getNodesList().stream()
                 .filter(node -> !node.getLeaving()
                         && context.state().getTopology().getLostNodesList().contains(node.getId()))
@@ -57,6 +68,26 @@ record HealthWarnings(LeaderContext context, List<GroupCondition> groups) {
         return warnings;
     }
 
+    private boolean hasOnlyLostVoters(GroupCondition group) {
+        return !group.isAvailable()
+                && !group.listVoters().isEmpty()
+                && context.state().getTopology().getLostNodesList().containsAll(group.listVoters());
+    }
+
+    /** It names every range, however many, because each must be imported. */
+    private Optional<String> describeIncompleteRanges() {
+        List<String> ranges = groups.stream()
+                .filter(group -> group.group() != Groups.COORDINATOR)
+                .map(group -> context.reports().getReport(group.group()).getIncompletePositionsList())
+                .flatMap(positions -> Positions.formatRanges(positions).stream())
+                .toList();
+        return ranges.isEmpty()
+                ? Optional.empty()
+                : Optional.of(
+                        "a `recover` of the last 24 hours has lost rows of ranges that had just moved; unless you have done so,"
+                                + " import them from saved-rows/ or from a backup: " + String.join(" ", ranges));
+    }
+
     /** The command names every silent server of these shards, however many, so that it can be copied. */
     private Optional<String> describeLostQuorums() {
         List<String> shards = new ArrayList<>();
@@ -66,7 +97,9 @@ record HealthWarnings(LeaderContext context, List<GroupCondition> groups) {
             List<Integer> silentVoters = voters.stream()
                     .filter(node -> !context.liveness().isReachable(node))
                     .toList();
-            if (!group.isAvailable() && voters.size() - silentVoters.size() < Groups.getQuorumSize(voters.size())) {
+            if (!group.isAvailable()
+                    && !hasOnlyLostVoters(group)
+                    && voters.size() - silentVoters.size() < Groups.getQuorumSize(voters.size())) {
                 shards.add(Groups.formatName(group.group()));
                 silentServers.addAll(silentVoters);
             }

@@ -12,6 +12,9 @@ public interface SavedRows {
     /** Adds {@code rows} to the unfinished file {@code name}, which it creates if needed. */
     void appendRows(String name, List<Row> rows, Runnable onWritten);
 
+    /** As {@link #appendRows}, but only the free disk space limits the files. */
+    void appendIrreplaceableRows(String name, List<Row> rows, Runnable onWritten);
+
     /** {@code onResult} gets true once the file is durable, or false if a write failed or exceeded the space limit. */
     void finishFile(String name, Consumer<Boolean> onResult);
 

@@ -148,7 +148,7 @@ public final class Election {
 
     public void onVoteReply(int peer, RaftVoteReply reply) {
         if (reply.getGranted()) {
-            countGrant(peer, reply.getBallotId(), reply.getNeedsBranch());
+            countGrant(peer, reply.getBallotId(), reply);
         }
     }
 
@@ -258,7 +258,7 @@ public final class Election {
         scheduleRetry();
         if (canCampaign()) {
             preVotes = openBallot(true);
-            countGrant(host.nodeId, preVotes.id(), false);
+            countGrant(host.nodeId, preVotes.id(), RaftVoteReply.getDefaultInstance());
         }
     }
 
@@ -270,7 +270,8 @@ public final class Election {
         saveVote(
                 host.nodeId,
                 ballot.id(),
-                () -> countGrant(host.nodeId, ballot.id(), group.getDivergence().needsBranch(host.nodeId)));
+                () -> countGrant(
+                        host.nodeId, ballot.id(), createReply(host.nodeId).build()));
     }
 
     private void saveVote(int candidate, long ballotId, Runnable onDurable) {
@@ -313,10 +314,10 @@ public final class Election {
         return ballot;
     }
 
-    private void countGrant(int node, long ballotId, boolean needsBranch) {
+    private void countGrant(int node, long ballotId, RaftVoteReply reply) {
         Ballot ballot = preVotes != null && preVotes.id() == ballotId ? preVotes : votes;
         if (ballot != null && ballot.id() == ballotId) {
-            ballot.grants().put(node, needsBranch);
+            ballot.grants().put(node, reply);
             actOnWonBallot(ballotId);
         }
     }
@@ -327,7 +328,8 @@ public final class Election {
         } else if (votes != null && isWon(votes, ballotId)) {
             group.becomeLeader(
                     LeadershipIds.createId(group.getTerm(), (int) ballotId),
-                    votes.grants().containsValue(true));
+                    votes.grants().values().stream().anyMatch(RaftVoteReply::getNeedsBranch),
+                    votes.grants().values().stream().anyMatch(RaftVoteReply::getMayBeRolledBack));
         }
     }
 
@@ -344,11 +346,15 @@ public final class Election {
     }
 
     private void sendReply(int peer, RaftVoteRequest request, boolean granted) {
-        RaftVoteReply.Builder reply = RaftVoteReply.newBuilder()
-                .setBallotId(request.getBallotId())
-                .setGranted(granted)
-                .setNeedsBranch(group.getDivergence().needsBranch(peer));
+        RaftVoteReply.Builder reply =
+                createReply(peer).setBallotId(request.getBallotId()).setGranted(granted);
         group.send(peer, Lane.CONTROL, group.createMessageWithIncarnations().setVoteReply(reply));
+    }
+
+    private RaftVoteReply.Builder createReply(int candidate) {
+        return RaftVoteReply.newBuilder()
+                .setNeedsBranch(group.getDivergence().needsBranch(candidate))
+                .setMayBeRolledBack(group.getHardState().rollbackTerm != 0);
     }
 
     /** Returns this replica's index in the order of campaigns. A process that has just restarted follows the others. */
@@ -397,7 +403,7 @@ public final class Election {
 
     private record EarlyPreVote(int peer, long term, RaftVoteRequest request, long timeMs) {}
 
-    /** {@code grants} tells for each elector whether it requires a branch. {@code witnessStartIds} were known when it opened. */
+    /** {@code grants} has the reply of each elector. {@code witnessStartIds} were known when it opened. */
     private record Ballot(
-            long id, Map<Integer, Boolean> grants, Map<Integer, Long> witnessStartIds, Set<Integer> witnesses) {}
+            long id, Map<Integer, RaftVoteReply> grants, Map<Integer, Long> witnessStartIds, Set<Integer> witnesses) {}
 }

@@ -46,7 +46,7 @@ record ForcedContinuation(RaftGroup group, HostContext host) {
         }
         if (order.getVotersCount() == 0) {
             if (group.recovery.canTrustDisk()) {
-                group.recovery.trustDisk();
+                group.recovery.overrideWait();
             }
             group.election.waiveMissingWitnesses();
         } else if (replica.getHasState() && order.getTerm() > group.getTerm()) {

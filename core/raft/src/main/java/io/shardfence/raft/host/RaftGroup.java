@@ -412,7 +412,7 @@ public final class RaftGroup implements SnapshotGroup, ElectionGroup {
     }
 
     @Override
-    public void becomeLeader(long leadershipId, boolean startsBranch) {
+    public void becomeLeader(long leadershipId, boolean startsBranch, boolean mayBeRolledBack) {
         LOG.debug("node {} leads group {} in term {}", host.nodeId, id, state.term);
         host.electionCount++;
         if (!applier.hasState()) {
@@ -420,7 +420,12 @@ public final class RaftGroup implements SnapshotGroup, ElectionGroup {
         }
         setLeader(host.nodeId);
         leaderRole = new Leader(this, host, leadershipId);
-        leaderRole.start(startsBranch);
+        leaderRole.start(
+                startsBranch,
+                mayBeRolledBack
+                        ? host.machineFactory.createRollbackCommand(
+                                host.environment.random().nextLong() | 1)
+                        : ByteString.EMPTY);
     }
 
     @Override
@@ -450,6 +455,13 @@ public final class RaftGroup implements SnapshotGroup, ElectionGroup {
         if (index > previousIndex) {
             state.commitIndex = index;
             conflicts.onCommit(index);
+            if (state.rollbackTerm != 0
+                    && index > log.getBaseIndex()
+                    && LeadershipIds.getTerm(log.getTerm(index - 1)) >= state.rollbackTerm) {
+                // The rollback command is the second entry of its leader, so it is committed now.
+                state.rollbackTerm = 0;
+                saveState();
+            }
             if (log.memberships.getAt(index).getIndex() > previousIndex) {
                 // A later recovery then need not wait for the voters of the previous membership.
                 saveState();

@@ -412,7 +412,7 @@ public final class RaftHost {
         if (!groups.isEmpty() && replacement != null) {
             replacement.preventDeletion();
         }
-        groups.forEach(group -> group.recovery.trustDisk());
+        groups.forEach(group -> group.recovery.overrideWait());
         replicas.values().forEach(group -> group.election.waiveMissingWitnesses());
     }
 

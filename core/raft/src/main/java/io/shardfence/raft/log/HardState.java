@@ -17,6 +17,7 @@ public final class HardState {
     public boolean initialized;
     public List<Integer> contacts;
     public long shutdownToken;
+    public long rollbackTerm;
     public RaftRevocation revocation;
     public final Incarnations incarnations;
 
@@ -27,6 +28,7 @@ public final class HardState {
         initialized = stored.getInitialized();
         contacts = stored.getContactsList();
         shutdownToken = stored.getShutdownToken();
+        rollbackTerm = stored.getRollbackTerm();
         revocation = stored.getRevocation();
         incarnations = new Incarnations(stored.getIncarnations());
     }
@@ -50,6 +52,7 @@ public final class HardState {
                 .setInitialized(initialized)
                 .addAllContacts(contacts)
                 .setShutdownToken(shutdownToken)
+                .setRollbackTerm(rollbackTerm)
                 .setRevocation(revocation)
                 .setIncarnations(incarnations.toMessage())
                 .build()

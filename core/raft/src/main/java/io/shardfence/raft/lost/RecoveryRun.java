@@ -174,8 +174,9 @@ final class RecoveryRun {
                 .map(plan -> Groups.formatName(plan.group()))
                 .toList();
         if (!lostShards.isEmpty()) {
-            problems.add("no replica of " + String.join(", ", lostShards)
-                    + " survives, so restore a backup into a new cluster");
+            problems.add(
+                    "no replica of " + String.join(", ", lostShards)
+                            + " survives, so `salvage` every shard into a new cluster, and import the lost ranges from a backup");
         }
         LostNodesReply.Builder reply = createReply().setFinished(true);
         plans.forEach(plan -> reply.addAllIncompleteRanges(plan.listIncompleteRanges()));

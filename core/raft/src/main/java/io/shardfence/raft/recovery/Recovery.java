@@ -198,6 +198,15 @@ public final class Recovery implements RecoveryProgress {
         return diagnosis.canTrustDisk();
     }
 
+    /** As {@link #trustDisk}, on the word of an operator, who may be wrong. See {@code rollback_term} in raft.proto. */
+    public void overrideWait() {
+        if (group.getLeader() == 0) {
+            group.getHardState().rollbackTerm = group.getTerm() + 1;
+            group.saveState();
+        }
+        trustDisk();
+    }
+
     /** Treats the answers of the live peers as enough. It requires {@link #canTrustDisk}. */
     public void trustDisk() {
         RaftRecoveryReply source = answers.replies.get(group.getConflicts().findRebuildSource(answers.replies));

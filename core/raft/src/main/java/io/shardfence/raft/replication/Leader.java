@@ -63,15 +63,19 @@ public final class Leader {
         membershipDriver = new MembershipDriver(this, group, host);
     }
 
-    public void start(boolean startsBranch) {
+    /** Nothing is served before {@code rollbackCommand} is applied, unless that is empty. */
+    public void start(boolean startsBranch, ByteString rollbackCommand) {
         updateReplicators();
         witnesses.start();
         if (startsBranch) {
             host.hitProbe(RaftProbe.BRANCH_STARTED);
             append(Payloads.BRANCH_START, null);
         } else {
-            servingIndex = firstIndex;
+            servingIndex = rollbackCommand.isEmpty() ? firstIndex : firstIndex + 1;
             append(Payloads.NO_OP, null);
+        }
+        if (!rollbackCommand.isEmpty()) {
+            append(Payloads.encodeCommand(rollbackCommand), null);
         }
     }
 

@@ -9,6 +9,7 @@ import io.shardfence.protocol.wire.MovePhase;
 import io.shardfence.protocol.wire.StagedCopy;
 import io.shardfence.raft.Replica;
 import io.shardfence.shard.context.ServerContext;
+import io.shardfence.shard.state.OwnershipRepair;
 import io.shardfence.shard.state.RecipientActions;
 import io.shardfence.shard.state.RecipientActions.TableRows;
 import io.shardfence.shard.state.ShardProbe;
@@ -68,6 +69,10 @@ public final class IncomingCopies {
 
     /** Returns false to pause applying until a snapshot replaces the state, if {@code directive} commits a copy that has a gap. */
     public boolean prepareDirective(Directive directive) {
+        if (OwnershipRepair.isCorrection(state, directive)) {
+            return new OwnershipRepair(state, directive)
+                    .listCommittedCopyIds().stream().allMatch(this::prepareCorrectedCommit);
+        }
         for (CopyDirective listed : directive.getCopiesList()) {
             if (listed.getPhase() == MovePhase.MOVE_PHASE_COMMITTED && !prepareCommit(listed.getCopyId())) {
                 return false;
@@ -84,6 +89,16 @@ public final class IncomingCopies {
             requestRebuild(copyId);
         }
         return !hasGap;
+    }
+
+    /** A sole voter has no source for a snapshot, so it commits the rows that it has, and reports the range as incomplete. */
+    private boolean prepareCorrectedCommit(long copyId) {
+        if (state.getCopies().findGap(copyId) == null
+                || replica.getVoters().equals(List.of(server.env().nodeId()))) {
+            return true;
+        }
+        requestRebuild(copyId);
+        return false;
     }
 
     /** Returns false to pause applying until the copy's gaps are known, on which a rewind and a confirmation act. */

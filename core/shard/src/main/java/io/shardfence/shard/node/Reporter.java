@@ -148,6 +148,8 @@ final class Reporter {
         if (state.doubtsOwnership()) {
             return builder.setOwnershipDoubtId(state.getFence().getOwnershipDoubtId());
         }
+        builder.addAllIncompletePositions(
+                state.getIncompletePositions(server.env().scheduler().getWallTimeUs()));
         for (Copy copy : state.getCopies().getAll()) {
             CopyReport.Builder line = state.createCopyReport(copy);
             CopySender sender = senders.apply(copy.getId());

@@ -1,5 +1,6 @@
 package io.shardfence.shard.node;
 
+import com.google.protobuf.ByteString;
 import io.shardfence.protocol.CoordinatorTokens;
 import io.shardfence.protocol.LatencyRecorder;
 import io.shardfence.protocol.NodeHistory;
@@ -28,6 +29,7 @@ import io.shardfence.protocol.wire.HistoryStatus;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.Relay;
 import io.shardfence.protocol.wire.ResultCode;
+import io.shardfence.protocol.wire.ShardEntry;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.raft.RaftOptions;
@@ -328,6 +330,11 @@ public final class ServerNode implements Endpoint {
         @Override
         public void onDamagedState(int group) {
             shards.onDamagedState(group);
+        }
+
+        @Override
+        public ByteString createRollbackCommand(long id) {
+            return ShardEntry.newBuilder().setDoubtOwnership(id).build().toByteString();
         }
     }
 

@@ -196,7 +196,8 @@ final class ShardMessages {
         ShardReplica shard = shards.find(replica.getGroup());
         if (shard != null) {
             replica.setDoubtsOwnership(shard.getState().doubtsOwnership())
-                    .addAllIncompletePositions(shard.getState().getIncompletePositions());
+                    .addAllIncompletePositions(shard.getState()
+                            .getIncompletePositions(server.env().scheduler().getWallTimeUs()));
         }
     }
 

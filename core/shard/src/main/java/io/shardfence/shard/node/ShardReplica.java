@@ -81,6 +81,7 @@ final class ShardReplica implements StateMachine {
     private final QueryHandler queries;
     private final ReplicaTables tables;
     private final IncomingCopies incomingCopies;
+    private final SurplusRowSaver surplusRows;
     private final CopyReceiver receiver;
     private final ExportDelegator delegator;
     private final FollowerExports followerExports;
@@ -124,6 +125,7 @@ final class ShardReplica implements StateMachine {
         queries = new QueryHandler(server, state, replica, snapshots, cuts);
         tables = new ReplicaTables(server, state, replica);
         incomingCopies = new IncomingCopies(server, state, store, replica, tables);
+        surplusRows = new SurplusRowSaver(server, state, replica);
         receiver = new CopyReceiver(server, state, replica, proposals, tables);
         loadActions = new LoadActions(state);
         loadDriver = new LoadDriver(server, state, replica, proposals, receiver, operations::areWritesPaused);
@@ -150,7 +152,9 @@ final class ShardReplica implements StateMachine {
         ShardEntry next = preparation.getEntry();
         return preparation.isReady()
                 && (!next.hasCopy() || incomingCopies.prepareRequest(next.getCopy()))
-                && (!next.hasDirective() || incomingCopies.prepareDirective(next.getDirective()))
+                && (!next.hasDirective()
+                        || (incomingCopies.prepareDirective(next.getDirective())
+                                && surplusRows.prepareDirective(index, next.getDirective())))
                 && (!next.hasLoadStep()
                         || (incomingCopies.prepareCommit(next.getLoadStep().getCommittedCopyId())
                                 && loadActions.prepareStep(next.getLoadStep(), replica::resumeApplying)))
@@ -265,6 +269,7 @@ final class ShardReplica implements StateMachine {
         preparation = null;
         abortStoreReads();
         incomingCopies.close();
+        surplusRows.close();
         state.releaseChangeCaches();
         onClose.run();
     }

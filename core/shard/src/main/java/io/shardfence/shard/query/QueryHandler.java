@@ -167,7 +167,7 @@ public final class QueryHandler {
                 if (!confirmed || closed || !replica.isLeader()) {
                     respond.accept(
                             createReply(ResultCode.RESULT_CODE_NOT_LEADER).setLeaderNode(replica.getLeader()));
-                } else if (state.isInitialized()) {
+                } else if (state.isInitialized() && !state.doubtsOwnership()) {
                     read.run();
                 } else {
                     respond.accept(createReply(ResultCode.RESULT_CODE_UNAVAILABLE));

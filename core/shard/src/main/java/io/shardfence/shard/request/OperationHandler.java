@@ -212,6 +212,11 @@ public final class OperationHandler {
             }
             return;
         }
+        if (state.doubtsOwnership()) {
+            // The operation arrived during the election, before the doubt was applied.
+            enqueueOperation(pending);
+            return;
+        }
         RowAddress row = locateRow(pending);
         if (!checkAccess(pending, row) || !checkDisputes(pending, row)) {
             return;

@@ -26,12 +26,7 @@ public final class DirectiveActions {
 
     /** Returns false, with nothing changed, if the term fence refuses the directive. */
     public boolean applyDirective(Directive directive) {
-        // Only a coordinator that has lost a split lists fewer chunks.
-        if (!state.rules.isAboveFence(directive, state.getFence())
-                || directive.getChunkCount() < state.getFence().getChunkCount()
-                || (state.doubtsOwnership()
-                        && directive.getOwnershipCorrection().getDoubtId()
-                                != state.getFence().getOwnershipDoubtId())) {
+        if (!isAccepted(state, directive)) {
             return false;
         }
         ChunkRange initial = directive.getInitialChunks();
@@ -56,6 +51,11 @@ public final class DirectiveActions {
         state.adoptChecksumMarker(directive);
         dropAbsentCopies(directive);
         state.splitChunks(chunkCount);
+        updateOpenCopies(directive, keepsReceipts);
+        return true;
+    }
+
+    private void updateOpenCopies(Directive directive, boolean keepsReceipts) {
         for (CopyDirective listed : directive.getCopiesList()) {
             Copy known = state.copies.findById(listed.getCopyId());
             boolean isDeferred = known == null ? keepsReceipts : known.awaitsAbortConfirmation;
@@ -63,14 +63,27 @@ public final class DirectiveActions {
                 updateCopy(listed);
             }
         }
-        return true;
+    }
+
+    static boolean isAccepted(ShardState state, Directive directive) {
+        // Only a coordinator that has lost a split lists fewer chunks.
+        return state.rules.isAboveFence(directive, state.getFence())
+                && directive.getChunkCount() >= state.getFence().getChunkCount()
+                && (!state.doubtsOwnership()
+                        || directive.getOwnershipCorrection().getDoubtId()
+                                == state.getFence().getOwnershipDoubtId());
     }
 
     /** As any directive, but the map decides where the receipts contradict it, or are missing. */
     private void applyCorrection(Directive directive) {
+        // The correction cannot defer a split, as a kept receipt would require.
+        boolean mayKeepReceipts = directive.getChunkCount() == state.getFence().getChunkCount()
+                && InheritedReceipts.markKeptReceipts(state, directive);
         state.raiseFence(directive, directive.getChunkCount());
         OwnershipRepair repair = new OwnershipRepair(state, directive);
         for (Copy copy : new ArrayList<>(state.copies.getAll())) {
+            // The map may be of coordinators that have lost the commit.
+            copy.awaitsAbortConfirmation &= mayKeepReceipts && repair.isUncommittedInMap(copy);
             if (repair.shouldCommit(copy)) {
                 repair.recordCommit(copy);
                 commitCopy(
@@ -80,7 +93,6 @@ public final class DirectiveActions {
                                         directive.getOwnershipCorrection().getMapVersion())
                                 .build());
             }
-            copy.awaitsAbortConfirmation = false;
         }
         for (CopyDirective listed : directive.getCopiesList()) {
             Copy known = state.copies.findById(listed.getCopyId());
@@ -101,9 +113,7 @@ public final class DirectiveActions {
         state.splitChunks(directive.getChunkCount());
         repair.alignOwnership(this::discardRows);
         state.adoptChecksumMarker(directive);
-        directive.getCopiesList().stream()
-                .filter(listed -> listed.getPhase() != MovePhase.MOVE_PHASE_COMMITTED)
-                .forEach(this::updateCopy);
+        updateOpenCopies(directive, state.copies.getAll().stream().anyMatch(copy -> copy.awaitsAbortConfirmation));
     }
 
     private void applyCommit(CopyDirective listed) {

@@ -10,11 +10,12 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Aligns a shard with the chunk map after {@code recover --lost-nodes}. Its survivor may lack the commits of moves that the other
+ * Aligns a shard with the chunk map after {@code recover --lost-nodes} or {@code --trust-disks}. Its log may lack the commits of moves that the other
  * shard has applied and the coordinators have closed, which would leave chunks with two owners or none.
  */
 public final class OwnershipRepair {
@@ -29,7 +30,7 @@ public final class OwnershipRepair {
     private final BitSet assignedChunks = new BitSet();
     private final BitSet incompleteChunks = new BitSet();
 
-    OwnershipRepair(ShardState state, Directive directive) {
+    public OwnershipRepair(ShardState state, Directive directive) {
         this.state = state;
         correction = directive.getOwnershipCorrection();
         chunkCount = directive.getChunkCount();
@@ -43,6 +44,36 @@ public final class OwnershipRepair {
         return true;
     }
 
+    /** Returns whether applying {@code directive} would correct the shard's ownership. */
+    public static boolean isCorrection(ShardState state, Directive directive) {
+        return state.doubtsOwnership() && DirectiveActions.isAccepted(state, directive);
+    }
+
+    /** Returns the owned chunks of which the correction deletes rows. It must precede the split to the directive's chunk count. */
+    public List<Integer> listSurplusChunks() {
+        int splitFactor = chunkCount / state.getSpace().chunkCount();
+        return state.ownership.getOwnedRanges().stream()
+                .flatMap(range ->
+                        IntStream.range(range.getStart(), range.getEnd()).boxed())
+                .filter(chunk -> assignedChunks.nextClearBit(chunk * splitFactor) < (chunk + 1) * splitFactor)
+                .toList();
+    }
+
+    /** Returns the ids of the incoming copies that the correction commits. It must precede the split too. */
+    public List<Long> listCommittedCopyIds() {
+        return state.copies.getAll().stream()
+                .filter(this::shouldCommit)
+                .map(Copy::getId)
+                .toList();
+    }
+
+    /** Returns whether the map assigns all chunks of an outgoing {@code copy} to this shard, or none of an incoming one. */
+    boolean isUncommittedInMap(Copy copy) {
+        return refineRanges(copy).stream()
+                .flatMapToInt(range -> IntStream.range(range.getStart(), range.getEnd()))
+                .allMatch(chunk -> assignedChunks.get(chunk) == copy.outgoing);
+    }
+
     /** Returns whether the map assigns the chunks of {@code copy} to this shard, which has staged a whole scan of them. */
     boolean shouldCommit(Copy copy) {
         boolean isStaged = copy.state == CopyState.COPY_STATE_PREPARED
@@ -53,9 +84,12 @@ public final class OwnershipRepair {
                         .allMatch(range -> assignedChunks.nextClearBit(range.getStart()) >= range.getEnd());
     }
 
-    /** A copy that is not prepared lacks the donor's last changes. It must precede the split to the directive's chunk count. */
+    /**
+     * A copy that is not prepared lacks the donor's last changes, and only a sole voter commits one with a gap. It must precede the
+     * split to the directive's chunk count.
+     */
     void recordCommit(Copy copy) {
-        if (copy.state != CopyState.COPY_STATE_PREPARED) {
+        if (copy.state != CopyState.COPY_STATE_PREPARED || state.copies.findGap(copy.getId()) != null) {
             refineRanges(copy).forEach(range -> incompleteChunks.set(range.getStart(), range.getEnd()));
         }
     }
@@ -89,6 +123,16 @@ public final class OwnershipRepair {
     }
 
     private void recordIncompleteChunks() {
+        if (incompleteChunks.isEmpty()) {
+            return;
+        }
+        // A second correction must not hide the losses of the first, which the operator may not have seen.
+        List<Long> earlierPositions = state.getIncompletePositions(correction.getTimeUs());
+        for (int index = 0; index < earlierPositions.size(); index += 2) {
+            incompleteChunks.set(
+                    state.getSpace().getChunk(earlierPositions.get(index)),
+                    state.getSpace().getChunk(earlierPositions.get(index + 1)) + 1);
+        }
         List<Long> positions = new ArrayList<>();
         for (ChunkRange range : listRanges(incompleteChunks)) {
             if (positions.size() < 2 * MAX_INCOMPLETE_RANGE_COUNT) {
@@ -99,14 +143,13 @@ public final class OwnershipRepair {
             positions.add(state.getSpace().getLastPosition(range.getEnd() - 1));
         }
         state.incompletePositions = List.copyOf(positions);
-        if (!positions.isEmpty()) {
-            // No record tells an incremental backup of the rows that these chunks have lost.
-            state.deleteRecords.dropVersionsBelow(state.getRowFormat().getVersion() + 1);
-            LOG.warn(
-                    "shard={} has lost rows of the chunks that had just moved to it; restore them from a backup: ranges={}",
-                    state.shard,
-                    Positions.formatRanges(positions));
-        }
+        state.incompleteTimeUs = correction.getTimeUs();
+        // No record tells an incremental backup of the rows that these chunks have lost.
+        state.deleteRecords.dropVersionsBelow(state.getRowFormat().getVersion() + 1);
+        LOG.warn(
+                "shard={} has lost rows of the chunks that had just moved to it; import them from saved-rows/ or a backup: ranges={}",
+                state.shard,
+                Positions.formatRanges(positions));
     }
 
     private List<ChunkRange> refineRanges(Copy copy) {

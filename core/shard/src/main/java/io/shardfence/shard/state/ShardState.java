@@ -23,6 +23,7 @@ import io.shardfence.protocol.wire.TokenRedemption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  * it, in log order; everything public here but {@link #setScrub}, {@link #reportDamagedRow}, {@link #redeemToken} and {@link #getHistory} only reads.
  */
 public final class ShardState {
+    private static final long INCOMPLETE_REPORT_DURATION_US = TimeUnit.DAYS.toMicros(1);
+
     final int shard;
     final KeyValueStore store;
     final ShardRules rules;
@@ -54,6 +57,7 @@ public final class ShardState {
     long mapVersion;
     long commitCount;
     List<Long> incompletePositions;
+    long incompleteTimeUs;
     private long byteCount;
     private Directive fence;
     private ChunkSpace space;
@@ -94,6 +98,7 @@ public final class ShardState {
         unmarkVersionsAbove(rowFormat.getVersion());
         scrub = checkpoint.getScrub();
         incompletePositions = checkpoint.getIncompletePositionsList();
+        incompleteTimeUs = checkpoint.getIncompleteTimeUs();
         loads = new Loads(this, checkpoint.getLoad());
         space = new ChunkSpace(Math.max(1, fence.getChunkCount()));
         checkpoint.getGapsList().forEach(copies::recordGap);
@@ -127,6 +132,7 @@ public final class ShardState {
                     .setDeleteRecords(deleteRecords.toStored())
                     .setScrub(scrub)
                     .addAllIncompletePositions(incompletePositions)
+                    .setIncompleteTimeUs(incompleteTimeUs)
                     .setMapVersion(mapVersion)
                     .setEvictionBound(savedEvictionBound);
             copies.saveCheckpoint(checkpoint);
@@ -181,9 +187,9 @@ public final class ShardState {
         return fence.getOwnershipDoubtId() != 0;
     }
 
-    /** See {@code ShardCheckpoint.incomplete_positions}. */
-    public List<Long> getIncompletePositions() {
-        return incompletePositions;
+    /** See {@code ShardCheckpoint.incomplete_positions}. They are reported for a day, as of the wall time {@code nowUs}. */
+    public List<Long> getIncompletePositions(long nowUs) {
+        return nowUs - incompleteTimeUs < INCOMPLETE_REPORT_DURATION_US ? incompletePositions : List.of();
     }
 
     public ScrubProgress getScrub() {

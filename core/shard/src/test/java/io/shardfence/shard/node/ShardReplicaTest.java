@@ -26,6 +26,7 @@ import io.shardfence.protocol.wire.ShardEntryId;
 import io.shardfence.protocol.wire.ShardQuery;
 import io.shardfence.protocol.wire.ShardQueryReply;
 import io.shardfence.protocol.wire.Transaction;
+import io.shardfence.shard.state.Access;
 import io.shardfence.shard.state.CopySource;
 import io.shardfence.shard.state.RowAddress;
 import io.shardfence.shard.state.ScriptedShard;
@@ -57,6 +58,48 @@ class ShardReplicaTest {
         completeRead(false);
 
         assertThat(takeResultCode()).isEqualTo(ResultCode.RESULT_CODE_NOT_LEADER);
+    }
+
+    @Test
+    void requestsThatPrecedeADoubtOfOwnershipAreNotServed() {
+        ShardQuery.Builder query = ShardQuery.newBuilder();
+        query.getOpenSnapshotBuilder();
+        shard.onQuery(ScriptedServer.PEER, query.build());
+        replica.leading = false;
+        replica.otherLeader = server.context.env().nodeId();
+        sendOperation(OperationKind.OPERATION_KIND_GET);
+
+        replica.leading = true;
+        replica.propose(ShardEntry.newBuilder().setDoubtOwnership(1).build().toByteString(), null);
+        replica.commitProposals(shard);
+        shard.onLeadershipChange();
+        completeRead(true);
+        server.scheduler.runFor(100);
+
+        assertThat(replica.reads).isEmpty();
+        assertThat(takeQueryReply().getCode()).isEqualTo(ResultCode.RESULT_CODE_UNAVAILABLE);
+    }
+
+    /** The new leader may have lost the commit of that move, which the recipient has applied. */
+    @Test
+    void correctionOfOwnershipKeepsAnInheritedReceipt() {
+        shard.onDirective(createDirective(2)
+                .addCopies(ScriptedShard.createCopy(1, 0, 1, 1, MovePhase.MOVE_PHASE_FREEZE))
+                .build());
+        replica.propose(ShardEntry.newBuilder().setDoubtOwnership(1).build().toByteString(), null);
+        Directive.Builder correction =
+                createDirective(1).setTerm(2).setLeadershipId(2).setKeepsInheritedReceipts(true);
+        correction
+                .getOwnershipCorrectionBuilder()
+                .setDoubtId(1)
+                .addOwnedChunksBuilder()
+                .setEnd(CHUNK_COUNT);
+        shard.onDirective(correction.build());
+
+        replica.commitProposals(shard);
+
+        assertThat(shard.getState().getFence().getTerm()).isEqualTo(2);
+        assertThat(shard.getState().getAccess(0)).isEqualTo(Access.WAIT);
     }
 
     /** The caller's GET after the watch would miss that write. */

@@ -233,6 +233,34 @@ class TableCopyTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
+    void correctionOfOwnershipNeverHidesAGap(boolean isSoleVoter) {
+        confirmWithGap();
+        logRequest(createPrepare());
+        if (isSoleVoter) {
+            replica.voters = List.of(1);
+        }
+        Directive.Builder correction =
+                Directive.newBuilder().setTerm(1).setSequence(++sequence).setChunkCount(CHUNK_COUNT);
+        correction
+                .getOwnershipCorrectionBuilder()
+                .setDoubtId(1)
+                .addOwnedChunksBuilder()
+                .setEnd(CHUNK_COUNT);
+
+        List.of(
+                        ShardEntry.newBuilder().setDoubtOwnership(1),
+                        ShardEntry.newBuilder().setDirective(correction))
+                .forEach(entry -> replica.proposals.add(
+                        new ScriptedReplica.Entry(entry.build().toByteString(), null)));
+        server.scheduler.runFor(100);
+
+        assertThat(replica.rebuildRequested).isEqualTo(!isSoleVoter);
+        assertThat(shard.getState().doubtsOwnership()).isEqualTo(!isSoleVoter);
+        assertThat(shard.getState().getIncompletePositions(0)).isEqualTo(isSoleVoter ? List.of(0L, -1L) : List.of());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
     void gapOfAConfirmedCopyThatIsDroppedCostsNoRebuild(boolean isPrepared) {
         confirmWithGap();
         if (isPrepared) {

@@ -164,7 +164,7 @@ public final class ClusterMetrics {
                 scrub.getConflictingShardCount());
         metrics.addGauge(
                 "scrub_saved_files",
-                "Files of differing rows that the scrub has saved, and that no operator has deleted.",
+                "Files of rows that the scrub or a recovery has saved, and that no operator has deleted.",
                 scrub.getSavedFileCount());
         metrics.addGauge(
                 "damaged_replicas",
