@@ -5,16 +5,23 @@ import io.shardfence.api.backup.SnapshotReader.RowConsumer;
 import io.shardfence.api.data.KeyPage;
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.client.DataResult;
+import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.RowCursor;
+import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
 /** Reads rows from a live cluster. Each is as of some moment during the read, so together they are not one instant. */
 public final class ClusterRows {
     private static final int PAGE_KEY_COUNT = 1_000;
+
+    /** A node also runs exports, for its HTTP route, and exits if its heap is exhausted. */
+    private static final int HEAP_BYTES_PER_PENDING_BYTE = 16;
 
     private final ShardfenceClient client;
     private final RetryingSender operations;
@@ -33,9 +40,7 @@ public final class ClusterRows {
     public void readRows(RowSelection selection, RowConsumer consumer) throws InterruptedException {
         Optional<List<ByteString>> keys = selection.findKeys();
         if (keys.isPresent()) {
-            for (int start = 0; start < keys.get().size(); start += PAGE_KEY_COUNT) {
-                readKeys(keys.get().subList(start, Math.min(keys.get().size(), start + PAGE_KEY_COUNT)), consumer);
-            }
+            readKeys(keys.get(), consumer);
             return;
         }
         for (RowSelection.Range range : selection.listRanges()) {
@@ -63,13 +68,23 @@ public final class ClusterRows {
 
     /** Skips the keys that have no row. */
     public void readKeys(List<ByteString> keys, RowConsumer consumer) throws InterruptedException {
-        List<CompletableFuture<DataResult>> reads = keys.stream()
-                .map(key -> operations.sendOperation(OperationKind.OPERATION_KIND_GET, key, ByteString.EMPTY))
-                .toList();
-        for (int index = 0; index < keys.size(); index++) {
-            DataResult result = Failures.awaitDefiniteResult(reads.get(index));
+        readKeys(operations, keys, consumer, Runtime.getRuntime().maxMemory());
+    }
+
+    /** The size of a value is unknown until it arrives, so each pending read counts as one of the largest size. */
+    static void readKeys(RetryingSender operations, List<ByteString> keys, RowConsumer consumer, long heapBytes)
+            throws InterruptedException {
+        long maxPendingCount =
+                Math.max(1, Math.min(PAGE_KEY_COUNT, heapBytes / HEAP_BYTES_PER_PENDING_BYTE / Limits.MAX_VALUE_BYTES));
+        Queue<CompletableFuture<DataResult>> reads = new ArrayDeque<>();
+        Iterator<ByteString> unsentKeys = keys.iterator();
+        for (ByteString key : keys) {
+            while (reads.size() < maxPendingCount && unsentKeys.hasNext()) {
+                reads.add(operations.sendOperation(OperationKind.OPERATION_KIND_GET, unsentKeys.next(), ByteString.EMPTY));
+            }
+            DataResult result = Failures.awaitDefiniteResult(reads.remove());
             if (result.status() == DataResult.Status.OK) {
-                consumer.acceptRow(keys.get(index), result.value());
+                consumer.acceptRow(key, result.value());
             }
         }
     }
