@@ -10,14 +10,21 @@ public final class SignalGuard implements AutoCloseable {
 
     private final Thread guardedThread = Thread.currentThread();
     private final CountDownLatch closed = new CountDownLatch(1);
+    private final Thread hook = new Thread(this::interruptAndWait, "shardfence-cleanup");
 
     public SignalGuard() {
-        Runtime.getRuntime().addShutdownHook(new Thread(this::interruptAndWait, "shardfence-cleanup"));
+        Runtime.getRuntime().addShutdownHook(hook);
     }
 
+    /** Removes the hook, because a node runs any number of commands for its HTTP routes. */
     @Override
     public void close() {
         closed.countDown();
+        try {
+            Runtime.getRuntime().removeShutdownHook(hook);
+        } catch (IllegalStateException e) {
+            // The process is exiting, and the hook has started.
+        }
     }
 
     private void interruptAndWait() {
