@@ -1,11 +1,14 @@
 """Each backup that a schedule keeps is one instant of the writes, through moves, failovers and a lost disk."""
 
+import bisect
 import json
 import random
 import shutil
 import signal
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime
 from pathlib import Path
 
 from blackbox.clients.resp import ErrorReply
@@ -28,11 +31,13 @@ class BatchWriter:
         self.random = random.Random(1)
         self.servers = cluster.list_names("server")
         self.batches: list[Batch] = []
+        self.acknowledgment_times_s: list[float] = []
 
     def write_batch(self, rows: Batch) -> None:
         self.batches.append(rows)
         self.execute_commands([("DEL", key) if value is None else ("SET", key, value) for key, value in rows.items()])
         self.execute_commands([("SET", SEQUENCE_KEY, str(len(self.batches)))])
+        self.acknowledgment_times_s.append(time.time())
 
     def write_skewed_batches(self, finished: threading.Event) -> None:
         while not finished.wait(0.02):
@@ -48,13 +53,17 @@ class BatchWriter:
         wait_until(send_pending, "the acknowledgment of a batch")
 
     def check_backup(self, repository: Path, backup_id: str, min_batch_count: int) -> bool:
-        """Returns False if a prune has deleted the backup meanwhile."""
+        """Requires the batches acknowledged before the backup began too. Returns False if a prune has deleted it meanwhile."""
+        begin_time_s = datetime.strptime(backup_id.split("-")[1], "%Y%m%dT%H%M%S%z").timestamp()
+        min_batch_count = max(min_batch_count, bisect.bisect_left(self.acknowledgment_times_s, begin_time_s))
         output = self.cluster.scratch_directory / f"{backup_id}.jsonl"
         result = self.cluster.run_command("export --repository", repository, "--backup", backup_id, "--output", output)
         if result.exit_code != 0 and backup_id not in list_backup_ids(repository):
             return False
         check_promise(result.exit_code == 0, f"the export of backup {backup_id} failed: {result}")
-        rows = {row["key"]: row["value"] for row in map(json.loads, output.read_text("utf-8").splitlines())}
+        lines = output.read_text("utf-8").splitlines()
+        rows = {row["key"]: row["value"] for row in map(json.loads, lines)}
+        check_promise(len(rows) == len(lines), f"backup {backup_id} has {len(lines)} rows of {len(rows)} keys")
         output.unlink()
         batch_count = int(rows.pop(SEQUENCE_KEY, 0))
         check_promise(batch_count >= min_batch_count, f"{backup_id} has {batch_count} of {min_batch_count} batches")
