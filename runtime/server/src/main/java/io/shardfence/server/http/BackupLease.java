@@ -47,18 +47,21 @@ final class BackupLease {
                 "backup-command");
         thread.setDaemon(true);
         thread.start();
-        while (!awaitEnd(result)) {
+        long intervalNs = durationNs / RENEWALS_PER_DURATION;
+        while (!awaitEnd(result, Math.min(intervalNs, deadlineNs - System.nanoTime()))) {
             if (!renewLease()) {
                 LOG.warn("ending a backup operation, because the coordinators do not confirm this node as a member");
-                thread.interrupt();
+                // A retry loop may take one interrupt for the failure of one attempt.
+                do {
+                    thread.interrupt();
+                } while (!awaitEnd(result, intervalNs));
                 break;
             }
         }
         return Optional.of(result.join());
     }
 
-    private boolean awaitEnd(CompletableFuture<?> result) {
-        long timeoutNs = Math.min(durationNs / RENEWALS_PER_DURATION, deadlineNs - System.nanoTime());
+    private static boolean awaitEnd(CompletableFuture<?> result, long timeoutNs) {
         return result.handle((value, failure) -> true)
                 .completeOnTimeout(false, timeoutNs, TimeUnit.NANOSECONDS)
                 .join();

@@ -3,6 +3,7 @@ package io.shardfence.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -28,12 +29,38 @@ class BackupLeaseTest {
     }
 
     @Test
+    void commandThatIgnoresAnInterruptGetsAnother() {
+        BackupLease lease =
+                createLease(CompletableFuture.completedFuture(true), CompletableFuture.completedFuture(false));
+
+        assertThat(lease.runCommand(() -> List.of(awaitInterrupt(), awaitInterrupt())))
+                .contains(List.of("interrupted", "interrupted"));
+    }
+
+    @Test
     void leaseEndsAtItsDeadlineIfTheCoordinatorsAreSilent() {
         BackupLease lease = createLease(CompletableFuture.completedFuture(true), new CompletableFuture<>());
         long startNs = System.nanoTime();
 
         assertThat(lease.runCommand(BackupLeaseTest::awaitInterrupt)).contains("interrupted");
         assertThat(System.nanoTime() - startNs).isGreaterThanOrEqualTo(DURATION.toNanos());
+    }
+
+    @Test
+    void eachConfirmationExtendsTheLease() {
+        List<Long> checkTimesNs = new ArrayList<>();
+        BackupLease lease = new BackupLease(
+                () -> {
+                    checkTimesNs.add(System.nanoTime());
+                    return checkTimesNs.size() <= 4
+                            ? CompletableFuture.completedFuture(true)
+                            : new CompletableFuture<>();
+                },
+                DURATION);
+
+        assertThat(lease.runCommand(BackupLeaseTest::awaitInterrupt)).contains("interrupted");
+        // The last confirmed check began after the third.
+        assertThat(System.nanoTime() - checkTimesNs.get(2)).isGreaterThanOrEqualTo(DURATION.toNanos());
     }
 
     @SafeVarargs

@@ -80,7 +80,8 @@ public final class ClusterRows {
         Iterator<ByteString> unsentKeys = keys.iterator();
         for (ByteString key : keys) {
             while (reads.size() < maxPendingCount && unsentKeys.hasNext()) {
-                reads.add(operations.sendOperation(OperationKind.OPERATION_KIND_GET, unsentKeys.next(), ByteString.EMPTY));
+                reads.add(operations.sendOperation(
+                        OperationKind.OPERATION_KIND_GET, unsentKeys.next(), ByteString.EMPTY));
             }
             DataResult result = Failures.awaitDefiniteResult(reads.remove());
             if (result.status() == DataResult.Status.OK) {
