@@ -55,4 +55,7 @@ Of 12,000 new seeds, 13 left a backup or a verification unfinished after 120 s w
 | A server with a hung disk answers the polls of its upload, so the backup waited ten minutes and then failed. | Work leaves a server that the coordinator does not count as working, if another one is. | A shorter stall timeout: an upload may rightly wait that long behind others. |
 | Each leader gave a task a random id and server, so a task that outlasted a leadership began again for ever. On 400 machines that kept a backup from being published. | The id is a hash of the job and the task, the server follows from it by rendezvous hashing, and a leader that steps down cancels nothing. | Logging the id and the server: it costs an entry for each task. |
 
+The stable choice of a server had a cost that I had not foreseen: 4 of the next 5,000 seeds still hung. If the chosen server is alive by its relayed heartbeats but gets no call, every leader waited 5 s for it, and led for 3.
+Work now leaves a first server that misses its first call, and a leader tries last the servers whose latest call timed out.
+
 A new leader can so receive a result that is up to 30 s old. That is no new case: any reply may be delayed, and a task of a former leader could always run on.

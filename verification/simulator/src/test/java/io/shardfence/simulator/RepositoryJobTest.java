@@ -148,6 +148,23 @@ class RepositoryJobTest {
     }
 
     @Test
+    void backupEndsUnderLeaderChangesBesideAServerThatGetsNoCall() {
+        dropsCall = call -> call.getQuery().getBackup().hasUpload();
+        submitBackup(JOB);
+        waitForJob(JOB, job -> job.getStage().equals("uploading"));
+
+        int silentServer = cluster.findShardLeader(0).orElseThrow().getId();
+        cluster.getNetwork()
+                .addFilter((sender, receiver, lane, message) ->
+                        receiver != silentServer || !message.getJob().hasCalls());
+        simulation.getScheduler().repeat(3_000, () -> simulation.getOperator().requestStepDown(3_000));
+        dropsCall = call -> false;
+
+        assertThat(awaitEnd(JOB).getState()).isEqualTo(JobState.JOB_STATE_COMMITTED);
+        simulation.checkHistory();
+    }
+
+    @Test
     void uploadLeavesAServerWhoseDiskHangs() {
         dropsCall = call -> call.getQuery().getBackup().hasUpload();
         submitBackup(JOB);

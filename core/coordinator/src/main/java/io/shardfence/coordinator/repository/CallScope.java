@@ -57,6 +57,10 @@ final class CallScope {
         });
     }
 
+    boolean isSilent(int server) {
+        return calls.isSilent(server);
+    }
+
     /** Sends {@code action} for the backup's cut to every replica of {@code shard}, and ignores the replies. */
     void notifyReplicas(String backupId, int shard, CutAction action) {
         for (int server : listLiveReplicas(shard)) {

@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.repository;
 
+import java.util.Comparator;
 import io.shardfence.protocol.wire.JobCall;
 import io.shardfence.protocol.wire.JobReply;
 import io.shardfence.protocol.wire.ResultCode;
@@ -35,6 +36,7 @@ final class RemoteWork {
     private final Map<Integer, JobReply> failuresByServer = new LinkedHashMap<>();
 
     private int serverIndex;
+    private boolean hasAnyReply;
     private long storedRowCount;
     private long lastReplyMs;
     private long firstFailureMs;
@@ -55,7 +57,7 @@ final class RemoteWork {
             Supplier<JobCall.Builder> callSupplier,
             Listener listener) {
         this.scope = scope;
-        this.servers = servers;
+        this.servers = servers.stream().sorted(Comparator.comparing(scope::isSilent)).toList();
         this.timeoutMs = timeoutMs;
         this.callSupplier = callSupplier;
         this.listener = listener;
@@ -85,7 +87,10 @@ final class RemoteWork {
 
     private void onReply(@Nullable JobReply reply) {
         if (reply == null || reply.getCode() == ResultCode.RESULT_CODE_UNAVAILABLE) {
-            if (scope.getContext().liveness().isWorking(servers.get(serverIndex))
+            // Each leader selects the same first server, so a wait for it could outlast every leadership.
+            boolean isFirstServerSilent = reply == null && !hasAnyReply && serverIndex == 0 && servers.size() > 1;
+            if (!isFirstServerSilent
+                    && scope.getContext().liveness().isWorking(servers.get(serverIndex))
                     && getNowMs() - lastReplyMs
                             < Math.min(reply == null ? SILENCE_TIMEOUT_MS : UNAVAILABLE_TIMEOUT_MS, timeoutMs)) {
                 schedulePoll();
@@ -95,6 +100,7 @@ final class RemoteWork {
             return;
         }
         lastReplyMs = getNowMs();
+        hasAnyReply = true;
         WorkProgress progress = reply.getBackup().getProgress();
         if (scope.getJob().awaitsNewToken(progress)) {
             scope.scheduleAction(MAX_POLL_INTERVAL_MS, this::pollServer);

@@ -1,5 +1,7 @@
 package io.shardfence.coordinator.repository;
 
+import java.util.TreeSet;
+import java.util.Set;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.protocol.env.DeferredTask;
 import io.shardfence.protocol.env.Scheduler;
@@ -30,6 +32,9 @@ final class ServerCalls {
     private final Map<Integer, Queue<JobCall>> queuesByServer = new LinkedHashMap<>();
 
     private final Map<Long, Call> callsById = new TreeMap<>();
+    /** The servers that have not answered since a call to them timed out. Relayed heartbeats can still keep them alive. */
+    private final Set<Integer> silentServers = new TreeSet<>();
+
     private long lastCallId;
 
     private record Call(int server, Consumer<@Nullable JobReply> callback, Scheduler.Cancellable timer) {}
@@ -46,6 +51,7 @@ final class ServerCalls {
         long id = ++lastCallId;
         callsById.put(id, new Call(server, callback, context.env().scheduler().schedule(timeoutMs, () -> {
             callsById.remove(id);
+            silentServers.add(server);
             callback.accept(null);
         })));
         queueCall(server, call.setId(id));
@@ -62,7 +68,12 @@ final class ServerCalls {
         queuesByServer.clear();
     }
 
+    boolean isSilent(int server) {
+        return silentServers.contains(server);
+    }
+
     void onReplies(int server, JobReplies replies) {
+        silentServers.remove(server);
         for (JobReply reply : replies.getRepliesList()) {
             Call call = callsById.get(reply.getId());
             if (call != null && call.server() == server) {
