@@ -1,11 +1,11 @@
 package io.shardfence.coordinator.repository;
 
-import java.util.Comparator;
 import io.shardfence.protocol.wire.JobCall;
 import io.shardfence.protocol.wire.JobReply;
 import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.WorkProgress;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,7 +57,8 @@ final class RemoteWork {
             Supplier<JobCall.Builder> callSupplier,
             Listener listener) {
         this.scope = scope;
-        this.servers = servers.stream().sorted(Comparator.comparing(scope::isSilent)).toList();
+        this.servers =
+                servers.stream().sorted(Comparator.comparing(scope::isSilent)).toList();
         this.timeoutMs = timeoutMs;
         this.callSupplier = callSupplier;
         this.listener = listener;
@@ -154,7 +155,15 @@ final class RemoteWork {
 
     /** The timeout begins again with each leader, so a server that is down or has a hung disk is not awaited if all others lack the cut. */
     private boolean isCutLost() {
-        return failuresByServer.values().stream().anyMatch(RemoteWork::lacksCut)
+        // The last live replica lacks a confirmer only until it knows that the others are dead, and no new cut could be
+        // taken.
+        boolean awaitsSoleUpload =
+                servers.stream().filter(scope.getContext().liveness()::isAlive).count() == 1
+                        && failuresByServer.values().stream()
+                                .anyMatch(failure ->
+                                        failure.getBackup().getProgress().getLacksConfirmer());
+        return !awaitsSoleUpload
+                && failuresByServer.values().stream().anyMatch(RemoteWork::lacksCut)
                 && failuresByServer.entrySet().stream()
                         .allMatch(failure -> lacksCut(failure.getValue())
                                 || (failure.getValue().getCode() != ResultCode.RESULT_CODE_OK

@@ -1,7 +1,5 @@
 package io.shardfence.coordinator.repository;
 
-import java.util.TreeSet;
-import java.util.Set;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.protocol.env.DeferredTask;
 import io.shardfence.protocol.env.Scheduler;
@@ -15,7 +13,9 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
