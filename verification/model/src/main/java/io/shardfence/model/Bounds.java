@@ -101,6 +101,7 @@ enum Bounds {
     HELD_REPLICA_MOVE(Specification.PAUSE, "isProposalDelayed = true"),
     CANCELLED_REPLICA_MOVE(Specification.PAUSE, "cancelsMove = true"),
     WATCHED_KEY(Specification.WATCH, "maxOtherWrites = 3; maxFailovers = 2"),
+    CACHED_READS(Specification.PERMITS, "maxReads = 2"),
     DROPPED_ROW(Specification.CONFIRMATION, "maxDrops = 1"),
     FLIPPED_ROWS(Specification.CONFIRMATION, "maxFlips = 2; maxRebuilds = 2"),
     REPLACED_REPLICAS(Specification.NEW_REPLICAS, "maxLosses = 2"),

@@ -37,6 +37,8 @@ enum Goal {
     PARTIAL_MOVE_IS_ACKNOWLEDGED(Bounds.HELD_REPLICA_MOVE, "PartialMoveIsAcknowledged"),
     RETRIED_TRANSACTION_SUCCEEDS(Bounds.WATCHED_KEY, "RetriedTransactionSucceeds"),
     TRANSACTION_IS_REFUSED(Bounds.WATCHED_KEY, "TransactionIsRefused"),
+    DEPOSED_LEADER_ANSWERS(Bounds.CACHED_READS, "DeposedLeaderAnswers"),
+    REVOKED_PERMIT_IS_REFUSED(Bounds.CACHED_READS, "RevokedPermitIsRefused"),
     SOLE_VOTER_RECOVERS(Bounds.FOUR_WITNESSES, "SoleVoterRecovers"),
     MOVE_FOLLOWS_REPAIR(Bounds.DROPPED_ROW, "MoveFollowsRepair"),
     CHECKSUMS_OUTVOTE_MAJORITY(Bounds.FLIPPED_ROWS, "ChecksumsOutvoteMajority"),

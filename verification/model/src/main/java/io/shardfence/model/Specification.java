@@ -18,6 +18,7 @@ enum Specification {
     MEMBERSHIP("membership.pml", "VERSIONS 5"),
     PAUSE("pause.pml", "VOTERS 5"),
     WATCH("watch.pml", "ATTEMPTS 3"),
+    PERMITS("permits.pml", "WRITES 3"),
     CONFIRMATION("confirmation.pml", "REPLICAS 3"),
     NEW_REPLICAS("new_replicas.pml", "NODES 4"),
     GROWTH("growth.pml", "SERVERS 4"),
