@@ -61,7 +61,7 @@ Both were found on real processes of a busy machine, after the simulator and the
 
 ## Evidence
 
-One seed in four of the simulator has two router threads on each server, which stall independently of their logic thread. There is no Promela model of permits; `RouterThreadsTest` fails without the confirmation, and without the revocation.
+One seed in four of the simulator has two router threads on each server, which stall independently of their logic thread. `permits.pml` models permits, and `RouterThreadsTest` fails without the confirmation, and without the revocation.
 On three real servers, 3.9 million checked operations, 95% of them reads of 4,096 skewed keys, ran through 43 reshards, each with a `SIGSTOP` of 1.5 s. No answer was stale, wrong or an error.
 In 1,500 trials a client half-closed behind a `SET` and wrote its key on another connection, mostly while the server was paused. The first write never undid the second.
 

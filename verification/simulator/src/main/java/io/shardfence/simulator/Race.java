@@ -205,6 +205,38 @@ public enum Race implements KnownRace, RuleSet {
             };
         }
     },
+    PERMIT_OUTLIVES_MOVE("No log entry revokes a read permit.") {
+        @Override
+        public ShardRules createShardRules(ClusterShape shape) {
+            return new ShapedShardRules(shape) {
+                @Override
+                public boolean revokesReadPermits() {
+                    return false;
+                }
+            };
+        }
+
+        @Override
+        public boolean needsRouterThreads() {
+            return true;
+        }
+    },
+    UNCONFIRMED_PERMIT("A leader grants a read permit without asking a quorum.") {
+        @Override
+        public ShardRules createShardRules(ClusterShape shape) {
+            return new ShapedShardRules(shape) {
+                @Override
+                public boolean confirmsReadPermits() {
+                    return false;
+                }
+            };
+        }
+
+        @Override
+        public boolean needsRouterThreads() {
+            return true;
+        }
+    },
     OLD_DISK_VOTES("A replica votes without recovering first.") {
         @Override
         public RecoveryRules createRecoveryRules() {

@@ -54,7 +54,7 @@ public final class SeededRun {
     /** Without a race, one seed of this many splits its chunks. */
     private static final int SPLIT_SEED_INTERVAL = 2;
 
-    /** Without a race, one seed of this many also has operations on the servers' router threads. */
+    /** Without a race, or with one of read permits, one seed of this many also has operations on the servers' router threads. */
     private static final int ROUTER_THREAD_SEED_INTERVAL = 4;
 
     private static final long COPY_OUTAGE_MS = 12_000;
@@ -82,7 +82,7 @@ public final class SeededRun {
                 ? new SplitWorkload(shape.chunkCount(), maxChunkCount)
                 : null;
         runsRepositoryJobs = seed % REPOSITORY_JOB_SEED_INTERVAL == 2 && rules.equals(RuleSet.PRODUCTION);
-        usesRouterThreads = seed % ROUTER_THREAD_SEED_INTERVAL == 3 && rules.equals(RuleSet.PRODUCTION);
+        usesRouterThreads = seed % ROUTER_THREAD_SEED_INTERVAL == 3 && (rules.equals(RuleSet.PRODUCTION) || rules.needsRouterThreads());
         opensSnapshotWindows = seed % SNAPSHOT_WINDOW_SEED_INTERVAL == 1 && rules.equals(RuleSet.PRODUCTION);
         simulation = new Simulation(
                 seed, shape, splits == null ? rules : splits, (int) Draws.drawLogUniform(random, 8, 100));

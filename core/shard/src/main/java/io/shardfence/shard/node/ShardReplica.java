@@ -172,7 +172,9 @@ final class ShardReplica implements StateMachine {
         Proposals.Listener listener = proposal != null ? proposal.listener() : Proposals.Listener.NONE;
         if (!entry.hasWrites()) {
             state.countOtherEntry();
-            readPermits.revokePermits();
+            if (server.rules().revokesReadPermits()) {
+                readPermits.revokePermits();
+            }
         }
         appliedIndex = index;
         long leadershipId = replica.getAppliedLeadershipId();

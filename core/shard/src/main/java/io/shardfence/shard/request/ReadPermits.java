@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>At the grant the replica has applied every write that was acknowledged before the reads began, and it applies only committed
  * ones. So any later value of a row is a linearizable answer, provided that the row is still the shard's and still has its storage
- * id. Every entry other than a batch of writes may change that, and so revokes all permits.
+ * id. Every entry other than a batch of writes may change that, and so revokes all permits. See permits.pml.
  */
 public final class ReadPermits {
     private final RequestContext server;
@@ -76,7 +76,9 @@ public final class ReadPermits {
             batch.forEach(request ->
                     request.callback().accept(isGranted ? new Permit(request.positions()) : ReadPermit.REFUSED));
         };
-        if (servesReads()) {
+        if (!server.rules().confirmsReadPermits()) {
+            onConfirmation.accept(true);
+        } else if (servesReads()) {
             replica.confirmRead(onConfirmation::accept);
         } else {
             onConfirmation.accept(false);

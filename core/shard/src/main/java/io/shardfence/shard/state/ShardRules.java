@@ -36,6 +36,16 @@ public class ShardRules {
         return true;
     }
 
+    /** Returns whether an entry other than a batch of writes revokes the read permits, whose rows it may move or delete. */
+    public boolean revokesReadPermits() {
+        return true;
+    }
+
+    /** Returns whether a read permit needs a quorum's confirmation of the leadership. */
+    public boolean confirmsReadPermits() {
+        return true;
+    }
+
     /** Returns the state in which a copy is restored from a checkpoint. */
     public CopyState restoreCopyState(CopyState storedState) {
         return storedState;

@@ -19,4 +19,9 @@ public interface RuleSet {
     default RecoveryRules createRecoveryRules() {
         return RecoveryRules.DEFAULT;
     }
+
+    /** Returns whether an overridden rule affects only the operations of router threads. */
+    default boolean needsRouterThreads() {
+        return false;
+    }
 }

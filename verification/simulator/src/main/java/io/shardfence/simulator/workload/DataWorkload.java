@@ -41,6 +41,7 @@ public final class DataWorkload {
     private final ResendingClient resendingClient;
     private final TransactionWorkload transactions;
     private final TagWorkload tags;
+    private final PermitReader permitReader;
     private long meanIntervalUs;
     private boolean stopped;
     private boolean usesRouterThreads;
@@ -64,6 +65,7 @@ public final class DataWorkload {
         resendingClient = new ResendingClient(cluster, recorder, resendingKey, meanIntervalUs);
         transactions = new TransactionWorkload(recorder, random, () -> stopped);
         tags = new TagWorkload(recorder, random, () -> stopped);
+        permitReader = new PermitReader(cluster, recorder, random);
         triggers.addListener((trigger, node, moveId) -> triggerBurst(moveId));
         runNextOperation();
     }
@@ -72,7 +74,7 @@ public final class DataWorkload {
         meanIntervalUs = intervalMs * 1000;
     }
 
-    /** Adds, to each later operation, a GET or a SET of its key on a router thread of each of two servers. */
+    /** Adds, to each later operation, a GET or a SET of its key on a router thread of each of two servers, and a {@link PermitReader}'s read. */
     public void addRouterOperations() {
         usesRouterThreads = true;
     }
@@ -126,6 +128,7 @@ public final class DataWorkload {
         if (usesRouterThreads) {
             startRouterOperation(key);
             startRouterOperation(key);
+            permitReader.startRead(key);
         }
         int index = random.nextInt(clients.size());
         if (Draws.drawChance(random, RESTART_PROBABILITY)) {

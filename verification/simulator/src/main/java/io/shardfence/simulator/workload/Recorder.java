@@ -1,6 +1,7 @@
 package io.shardfence.simulator.workload;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.protocol.env.ReadPermit;
 import io.shardfence.checker.CommandAttempt;
 import io.shardfence.checker.CommandOutcome;
 import io.shardfence.checker.History;
@@ -111,6 +112,17 @@ public final class Recorder {
                     .recordCompletion(index, Observations.toOperationResult(result), readValue, completeNs);
             callback.accept(result);
         });
+    }
+
+    /** Records a GET that began at {@code invokeNs}, and that a permit has answered now. */
+    void recordCachedRead(int key, ReadPermit.CachedRow row, long invokeNs) {
+        int index = history.getOperations().recordInvocation(OperationType.GET, key, 0, invokeNs);
+        history.getOperations()
+                .recordCompletion(
+                        index,
+                        row.exists() ? OperationResult.OK : OperationResult.NO_MATCH,
+                        row.exists() ? KeySpace.decodeValue(row.value()) : 0,
+                        readClockNs());
     }
 
     /** Records one page of a scan as an EXISTS of every key in the positions that it covers. */
