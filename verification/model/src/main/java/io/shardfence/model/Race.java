@@ -366,12 +366,25 @@ public enum Race implements KnownRace {
             Bounds.WATCHED_KEY, "NullReplyMeansNoEffect", "The leader answers a failed watch without its log."),
     DUPLICATE_REREADS_ROW(
             Bounds.WATCHED_KEY, "PreviousValueIsExact", "A retry of an applied SET GET returns the present value."),
-    UNCONFIRMED_PERMIT(Bounds.CACHED_READS, "CachedReadIsLinearizable", "A leader grants a read permit without asking a quorum."),
-    PERMIT_PRECEDES_APPLY(Bounds.CACHED_READS, "CachedReadIsLinearizable", "A leader grants a read permit before it has applied its log."),
-    PERMIT_SERVES_TWO_READS(Bounds.CACHED_READS, "CachedReadIsLinearizable", "A read permit answers a read that began after its confirmation."),
+    UNCONFIRMED_PERMIT(
+            Bounds.CACHED_READS, "CachedReadIsLinearizable", "A leader grants a read permit without asking a quorum."),
+    PERMIT_PRECEDES_APPLY(
+            Bounds.CACHED_READS,
+            "CachedReadIsLinearizable",
+            "A leader grants a read permit before it has applied its log."),
+    PERMIT_SERVES_TWO_READS(
+            Bounds.CACHED_READS,
+            "CachedReadIsLinearizable",
+            "A read permit answers a read that began after its confirmation."),
     PERMIT_OUTLIVES_MOVE(Bounds.CACHED_READS, "CachedReadIsLinearizable", "No log entry revokes a read permit."),
-    REVOCATION_PRECEDES_LOOKUP(Bounds.CACHED_READS, "CachedReadIsLinearizable", "A router thread checks its permit only before its lookup."),
-    LATE_READ_FILLS_CACHE(Bounds.CACHED_READS, "CachedReadIsLinearizable", "A read of the store is cached although its key has changed."),
+    REVOCATION_PRECEDES_LOOKUP(
+            Bounds.CACHED_READS,
+            "CachedReadIsLinearizable",
+            "A router thread checks its permit only before its lookup."),
+    LATE_READ_FILLS_CACHE(
+            Bounds.CACHED_READS,
+            "CachedReadIsLinearizable",
+            "A read of the store is cached although its key has changed."),
     MAP_IS_READ_BEFORE_FENCE(
             Bounds.RECOVERED_COORDINATORS,
             "RecoveredMapIsExact",

@@ -82,7 +82,8 @@ public final class SeededRun {
                 ? new SplitWorkload(shape.chunkCount(), maxChunkCount)
                 : null;
         runsRepositoryJobs = seed % REPOSITORY_JOB_SEED_INTERVAL == 2 && rules.equals(RuleSet.PRODUCTION);
-        usesRouterThreads = seed % ROUTER_THREAD_SEED_INTERVAL == 3 && (rules.equals(RuleSet.PRODUCTION) || rules.needsRouterThreads());
+        usesRouterThreads = seed % ROUTER_THREAD_SEED_INTERVAL == 3
+                && (rules.equals(RuleSet.PRODUCTION) || rules.needsRouterThreads());
         opensSnapshotWindows = seed % SNAPSHOT_WINDOW_SEED_INTERVAL == 1 && rules.equals(RuleSet.PRODUCTION);
         simulation = new Simulation(
                 seed, shape, splits == null ? rules : splits, (int) Draws.drawLogUniform(random, 8, 100));

@@ -1,8 +1,8 @@
 package io.shardfence.simulator.workload;
 
-import io.shardfence.simulator.cluster.Draws;
 import io.shardfence.fakes.FakeProcess;
 import io.shardfence.protocol.env.ReadPermit;
+import io.shardfence.simulator.cluster.Draws;
 import io.shardfence.simulator.cluster.SimulatedCluster;
 import io.shardfence.simulator.cluster.SimulatedNode;
 import java.util.random.RandomGenerator;
@@ -39,9 +39,13 @@ final class PermitReader {
         long invokeNs = recorder.readClockNs();
         long holdUs = Draws.drawLogUniform(random, 1_000, MAX_HOLD_US);
         long[] positions = {recorder.getKeys().getPosition(key)};
-        process.scheduleUs(0, () -> node.getServer()
-                .requestReadPermit(
-                        shard, positions, permit -> process.scheduleUs(holdUs, () -> readRow(permit, key, invokeNs))));
+        process.scheduleUs(
+                0,
+                () -> node.getServer()
+                        .requestReadPermit(
+                                shard,
+                                positions,
+                                permit -> process.scheduleUs(holdUs, () -> readRow(permit, key, invokeNs))));
     }
 
     private void readRow(ReadPermit permit, int key, long invokeNs) {

@@ -1,13 +1,13 @@
 package io.shardfence.simulator.workload;
 
 import com.google.protobuf.ByteString;
-import io.shardfence.protocol.env.ReadPermit;
 import io.shardfence.checker.CommandAttempt;
 import io.shardfence.checker.CommandOutcome;
 import io.shardfence.checker.History;
 import io.shardfence.checker.OperationResult;
 import io.shardfence.checker.OperationType;
 import io.shardfence.client.DataResult;
+import io.shardfence.protocol.env.ReadPermit;
 import io.shardfence.protocol.env.Scheduler.Cancellable;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CommandReply;
