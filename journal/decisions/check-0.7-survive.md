@@ -31,6 +31,9 @@ After each of the first four, all 60,000 rows were right, and no read had been w
 | For a shard without a survivor, `status` said to start nodes that can never return, and the manual to restore a backup. That loses the latest writes of all other shards too. | The drill | Both name `salvage`. | `LostNodesTest` |
 | The manual did not say that a stopping server closes its Redis connections, and `recover --lost-nodes` printed `\n` for its line breaks. | The drill | Corrected | |
 
+On real processes, two disks from before a reshard were trusted after the fixes. `status` named the range, 29,920 of 60,000 rows were missing, and an import of the saved files
+brought all of them back. A first attempt imported while the donor was still saving, and missed 1,875 rows, so the manual now says to wait.
+
 ## Options for a trusted old disk
 
 | Option | Verdict |
