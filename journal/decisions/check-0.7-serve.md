@@ -58,4 +58,5 @@ Random pauses of the router threads also caught the first race, in the one seed 
 
 - A restore fence, a disputed range and a damaged row beside cached reads were only read, apart from what the seeds happen to draw.
 - The handover of connections, the shared memory budget and the divided admission limit were only read. The handover has no model.
+- This check missed a fault of the handover: under load, `RespHalfCloseTest` saw writes of half-closed scripts refused although nothing had overtaken them.
 - The overload scenarios did not run, and nothing ran on a processor with a weaker memory order than x86.
