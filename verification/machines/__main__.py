@@ -82,7 +82,7 @@ def check_load(machine: Machine, _: Namespace) -> None:
 
 def run_phases(machine: Machine, options: Namespace) -> None:
     """Runs phases on the operator's machine, in order. Exits with 1 if one has failed."""
-    operator = Operator(machine, options.duration, options.timeout)
+    operator = Operator(machine, options.duration, options.timeout, options.max_pause)
     has_failed = False
     for name in options.names:
         result = operator.run_phase(name)
@@ -168,6 +168,7 @@ def parse_options() -> Namespace:
     stage = add_stage("phases", run_phases, "operator")
     stage.add_argument("names", nargs="+", choices=PHASES)
     stage.add_argument("--duration", type=int, default=20, help="the seconds of `stopped`, `stops` and `commands`")
+    stage.add_argument("--max-pause", help="that of `shardfence backup`")
     stage.add_argument("--timeout", type=int, default=300, help="the seconds after which another phase fails")
     for stage in add_stage("faults", set_faults, "coordinator"), add_stage("inject", inject_faults, "coordinator"):
         stage.add_argument("kinds", nargs="+", choices=faults.FAULT_KINDS)

@@ -22,8 +22,9 @@ ABORTED_PROGRESS = 0.2
 
 
 class Operator:
-    def __init__(self, machine: Machine, duration_s: int, timeout_s: int) -> None:
+    def __init__(self, machine: Machine, duration_s: int, timeout_s: int, max_pause: str | None) -> None:
         self.machine = machine
+        self.backup_options = ["--max-pause", max_pause] if max_pause else []
         self.duration_s = duration_s
         self.timeout_s = timeout_s
 
@@ -153,7 +154,7 @@ class Operator:
             return run_commands(self.machine, self.duration_s, is_periodic)
 
     def run_backup(self) -> Json:
-        return {"output": self.run_cli("backup", "--repository", REPOSITORY)}
+        return {"output": self.run_cli("backup", "--repository", REPOSITORY, *self.backup_options)}
 
     def run_verify(self) -> Json:
         return {"output": self.run_cli("verify", "--new", "--repository", REPOSITORY)}
