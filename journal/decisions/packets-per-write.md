@@ -30,3 +30,8 @@ a write every 17 ms and seldom an idle tick, and among 12 servers every witness 
 
 - An idle server's packets are heartbeats, ten a second to each of its 19 peers. The two directions use separate connections, so each heartbeat draws a bare acknowledgement. One connection for both would halve them.
 - When half of a server's links are slow, its heartbeats become probes, which triples them on a machine that is already busy.
+
+## On 400 servers
+
+With both changes, a server sent 1,939 packets a second when the rows were on a quarter of the shards, and 2,210 when they were on all. Without them it had sent 1,988 and about 2,160, on slower machines, which batch more.
+So neither change has shown a gain outside its unit test.

@@ -126,7 +126,7 @@ def stop_machine(machine: Machine, _: Namespace) -> None:
 
 def collect_results(machine: Machine, options: Namespace) -> None:
     """Packs the results so far into OUTPUT/HOST.tar.xz."""
-    with tarfile.open(options.output / f"{machine.host}.tar.xz", "w:xz", preset=3) as archive:
+    with tarfile.open(options.output / f"{machine.host}.tar.xz", "w:xz", preset=6) as archive:
         archive.add(machine.results_directory, machine.host)
 
 

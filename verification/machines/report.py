@@ -13,9 +13,12 @@ from machines.results import MachineResults, Results
 
 T = TypeVar("T")
 MIB = 1 << 20
-PROGRESS_PREFIXES = "table_sent", "table_received", "background_bytes"
+TRANSFER_COUNTERS = "table_sent", "table_received", "background_bytes"
+UPLOAD_COUNTERS = "run:shardfence-back", "run:shardfence-repo"
+"""A backup of cached rows moves no byte counter, so its progress is the milliseconds of its threads."""
+MIN_UPLOAD_MS = 100
 FINISHED_SHARE = 0.98
-"""A server has finished when it has done this share of its bytes: the rest is the scrub's and the compactions'."""
+"""A server has finished when it has done this share of its work: the rest is the scrub's and the compactions'."""
 JOB_PHASES = "rebalance", "reshard", "backup", "repair", "restore"
 FULL_MOVE_COUNT = 200
 
@@ -38,10 +41,6 @@ def sum_machine_ms(changes: Counter[str]) -> int:
     return max(1, sum(changes[name] for name in ("busy_ms", "idle_ms", "iowait_ms", "steal_ms")))
 
 
-def sum_progress(changes: Counter[str] | Json) -> int:
-    return sum(max(0, change) for name, change in changes.items() if name.startswith(PROGRESS_PREFIXES))
-
-
 def select_threads(changes: Counter[str], prefix: str) -> Counter[str]:
     return Counter({name.removeprefix(prefix): value for name, value in changes.items() if name.startswith(prefix)})
 
@@ -55,16 +54,20 @@ class PhaseReport:
         self.label = phase["name"] + (" (failed)" if "error" in phase else "")
         self.servers = results.select_machines("server")
         self.changes = {server: server.sum_changes(self.start_s, self.end_s + 1) for server in self.servers}
-        working = [server for server in self.servers if sum_progress(self.changes[server]) > MIB]
+        self.progress_counters, min_progress = (UPLOAD_COUNTERS, MIN_UPLOAD_MS) if phase["name"] == "backup" else (TRANSFER_COUNTERS, MIB)
+        working = [server for server in self.servers if self.sum_progress(self.changes[server]) > min_progress]
         self.finish_times = sorted(((self.find_finish_s(server), server) for server in working), key=lambda pair: pair[0])
         self.is_job = phase["name"] in JOB_PHASES and bool(working)
         self.measured_end_s = self.start_s + get_percentile(self.finish_times, 0.9)[0] if self.is_job else self.end_s
 
+    def sum_progress(self, changes: Counter[str] | Json) -> int:
+        return sum(max(0, change) for name, change in changes.items() if name.startswith(self.progress_counters))
+
     def find_finish_s(self, server: MachineResults) -> float:
-        remaining_bytes = FINISHED_SHARE * sum_progress(self.changes[server])
+        remaining_progress = FINISHED_SHARE * self.sum_progress(self.changes[server])
         for sample in server.select_samples(self.start_s, self.end_s + 1):
-            remaining_bytes -= sum_progress(sample["changes"])
-            if remaining_bytes <= 0:
+            remaining_progress -= self.sum_progress(sample["changes"])
+            if remaining_progress <= 0:
                 return float(sample["time"] - self.start_s)
         return self.end_s - self.start_s
 
@@ -90,7 +93,8 @@ class PhaseReport:
     def format_times(self) -> list[object]:
         output = self.phase.get("output", {})
         logical_bytes = self.phase.get("lost_bytes") or output.get("byte_count") or self.count_moved_bytes()
-        wire_bytes = output.get("added_byte_count") or sum(changes["table_received_bytes_total"] for changes in self.changes.values())
+        received_bytes = sum(changes["table_received_bytes_total"] for changes in self.changes.values())
+        wire_bytes = output.get("added_byte_count", 0) if self.phase["name"] == "backup" else received_bytes
         finishes = " / ".join(f"{get_percentile(self.finish_times, fraction)[0]:.0f}" for fraction in (0.5, 0.9, 1))
         sizes = f"{logical_bytes / MIB / 1024:.1f}" if logical_bytes > 0 else "", f"{wire_bytes / MIB / 1024:.1f}"
         return [self.label, *sizes, f"{self.end_s - self.start_s:.0f}", f"{self.compute_limit_s():.1f}", len(self.finish_times), finishes]
@@ -117,13 +121,13 @@ class PhaseReport:
 
     def format_tail(self) -> list[object]:
         """Compares the last three servers with the median one."""
-        median_bytes = statistics.median(sum_progress(self.changes[server]) for _, server in self.finish_times)
+        median_progress = statistics.median(self.sum_progress(self.changes[server]) for _, server in self.finish_times)
         cells = []
         for finish_s, server in reversed(self.finish_times[-3:]):
             changes = server.sum_changes(self.start_s, self.start_s + finish_s)
             busy, steal = (100 * changes[name] / sum_machine_ms(changes) for name in ("busy_ms", "steal_ms"))
-            work = sum_progress(changes) / median_bytes
-            cells.append(f"{server.name}: {work:.1f} times the bytes, {busy:.0f}% busy, {steal:.0f}% stolen")
+            work = self.sum_progress(changes) / median_progress
+            cells.append(f"{server.name}: {work:.1f} times the work, {busy:.0f}% busy, {steal:.0f}% stolen")
         return [self.label, "; ".join(cells)]
 
     def format_writes(self) -> list[object]:
