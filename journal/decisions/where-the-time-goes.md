@@ -34,7 +34,7 @@ The histories of all ten load machines passed, and no operation failed. The coor
 | 60,000 writes/s, stopped | | | 19% | 41% | 2% | 13% | 24% | 21 / 672 / 3,538 | |
 | Rebalance of 27.7 GiB | 119 to the last commit, and never `balanced`; 0.5 | 96 / 102 / 170 | 25% | 44% | 1% | 15% | 15% | 33 / 339 / 4,308 | Slower machines: with 1.0 to 1.2 times the median's bytes, two of the last three had no idle time. Their moves froze, stalled and were repeated, 41 times. |
 | First full backup, under load | Failed after 100 | | 29% | 43% | 1% | 17% | 10% | 30 / 609 / 18,034 | It waited for every server to open the repository, and the slowest had no time for a thread of low priority. |
-| Full backup of 44 GiB, without load | Uploaded in about 45, and not published 110 later; 7 | | 12% | 16% | 0% | 8% | 63% | | All waited for one server, which read the 4,000 shards' records and began again at each change of the leader. |
+| Full backup of 44 GiB, without load | Uploaded in about 55, and not published 110 later; 7 | | 12% | 16% | 0% | 8% | 63% | | All waited for one server, which read the 4,000 shards' records and began again at each change of the leader. |
 
 The shares are those of the servers, up to the 90%. Of the rebalance's commits, 10% were done after 27 s, half after 62 s and 90% after 89 s.
 
@@ -95,7 +95,7 @@ None of the 53 million operations of the Java client failed.
 | Reshard of 34.3 GiB, under 54 step-downs | 162; 0.7 | 138 / 141 / 145 | 25% | 45% | 1% | 12% | 18% | 20 / 219 / 2,542 | Waiting for others: all chunks were scanned after about 90 s, and the rest was catching up with writes. |
 | Repair of a silent server's 0.4 GiB | 28, with a repair timeout of 5; under 0.1 | 12 / 22 / 24 | 32% | 40% | 1% | 14% | 13% | 20 / 339 / 4,317 | More work: the last three, its peers, had 2.1 to 2.8 times the median's bytes. |
 | Incremental backup of 21.6 million rows, with `--max-pause 1s` | 55; 8.2 | 30 / 48 / 55 | 31% | 42% | 1% | 14% | 11% | 23 / 266 / 3,488 | More work: up to 1.8 times the median's |
-| RESP through cold routers, from about 20 s on | | | 22% | 47% | 1% | 14% | 16% | 433 / 1,871 / 4,620 | |
+| RESP, for 30 s from 10 to 20 s after its start | | | 22% | 47% | 1% | 14% | 16% | 433 / 1,871 / 4,620 | |
 
 | Phase, without writes | Time; limit, s | 50% / 90% / all servers finished, s | Computing | Sending | Disk | Stolen | Idle | Why the last were last |
 |---|---|---|---|---|---|---|---|---|
