@@ -77,7 +77,9 @@ The shards had 476 during the rebalance. They were not traced singly.
 | A backup waited for every server, and one server assembled it | A tenth of the servers may be slow at the probe, and the assembly is spread over the servers. |
 | A slow server kept regaining leaderships | Each relapse multiplies its recovery delay by 4. |
 
-These were not measured singly on 400 machines, and the second run had other machines: they lost half as much time to other tenants, and the preload took 108 s in place of 227.
+These were not measured singly on 400 machines, and the second run had other machines: they lost half as much time to other tenants, and the preload took 108 s in place of 227. The sampler also stopped scraping the
+coordinators, which may account for much of their recovery. `simulate --scale 400` shows little: the phase of moves took 955 ms of the leader's CPU before and 858 after, and one `status` 111 and 112 ms. It runs that query once, in cold code,
+and its clock stands still within a turn, so neither the steps nor the pauses take effect there.
 
 ## 400 servers, commit da359b60
 
