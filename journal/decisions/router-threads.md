@@ -57,6 +57,7 @@ Both were found on real processes of a busy machine, after the simulator and the
 | Fault | Cause | Fix |
 |---|---|---|
 | Of 1,500 scripts that wrote one key and half-closed, one after the other, 101 were refused. With one loop none was. | A router thread answered a write before the logic thread had adopted that reply's time, and the next script's handover was older. | Replies reach the threads only after the logic thread's next poll. None of 3,000 was then refused. |
+| On an overloaded machine, `RespHalfCloseTest` still saw such a refusal. | A connection that was accepted during a stall stays on the logic thread, whose own replies did not wait for the poll. The simulator confirmed that race; 5,000 scripts on real processes without a stall did not show it. | Those replies wait too, once a router thread exists. |
 | The [retry storm](backpressure.md) came back on servers that were pinned to one core after their start: 118 of 6,220 writes a second succeeded after the burst. | Each of eight threads admitted a whole router's minimum, and the logic thread got a ninth of the core. | The threads divide the limit, run at nice 3, and follow the present number of cores. Then 8,974 of 8,975 succeeded. The three were not tried apart. |
 
 ## Evidence

@@ -70,6 +70,9 @@ final class DataOperations implements RefusalHandler.Operations {
     private long nextSequence = 1;
 
     private long epoch = 1;
+    /** Whether this is the client of a logic thread that has started a router thread. */
+    private boolean hasGroupMembers;
+
     private long pendingBytes;
     private boolean sweepScheduled;
     boolean reportsAppliedEntries;
@@ -92,6 +95,7 @@ final class DataOperations implements RefusalHandler.Operations {
     void joinGroup(DataOperations primary, IntSupplier memberCount) {
         admissionLimit.setClientCount(memberCount);
         abandonedWrites.trackWrites();
+        primary.hasGroupMembers = true;
         primary.copyAdoptedTimes().forEach(batcher::setConfirmedTime);
     }
 
@@ -171,7 +175,16 @@ final class DataOperations implements RefusalHandler.Operations {
                 || reply.getHasSlowedWrites()) {
             health.recordReply(peer);
         }
-        confirmations.onReply(peer, reply);
+        if (hasGroupMembers) {
+            // As in ClientGroup: the handover of the next connection must cover a write whose client has its reply.
+            confirmations.onReply(peer, reply, () -> handleResults(peer, reply));
+        } else {
+            confirmations.onReply(peer, reply);
+            handleResults(peer, reply);
+        }
+    }
+
+    private void handleResults(int peer, DataReply reply) {
         long nowMs = env.scheduler().getNowMs();
         for (Result result : reply.getResultsList()) {
             if (result.getSession() != session) {

@@ -21,7 +21,7 @@ final class WriteConfirmations {
     private final DeferredTask pollTask;
     private List<ReceivedTime> receivedTimes = new ArrayList<>();
 
-    private record ReceivedTime(int node, long time, List<WriteId> unconfirmedWrites) {}
+    private record ReceivedTime(int node, long time, List<WriteId> unconfirmedWrites, Runnable beforeAdoption) {}
 
     WriteConfirmations(Scheduler scheduler, RequestBatcher batcher, ObjIntConsumer<WriteId> onRequest) {
         this.scheduler = scheduler;
@@ -32,9 +32,15 @@ final class WriteConfirmations {
 
     void onReply(int node, DataReply reply) {
         if (reply.getLogicalTime() != 0) {
-            receivedTimes.add(new ReceivedTime(node, reply.getLogicalTime(), reply.getUnconfirmedWritesList()));
-            pollTask.request();
+            onReply(node, reply, () -> {});
         }
+    }
+
+    /** No poll comes between {@code beforeAdoption} and the adoption of the reply's time. */
+    void onReply(int node, DataReply reply, Runnable beforeAdoption) {
+        receivedTimes.add(
+                new ReceivedTime(node, reply.getLogicalTime(), reply.getUnconfirmedWritesList(), beforeAdoption));
+        pollTask.request();
     }
 
     private void awaitPoll() {
@@ -44,6 +50,10 @@ final class WriteConfirmations {
     }
 
     private void adoptTime(ReceivedTime received) {
+        received.beforeAdoption().run();
+        if (received.time() == 0) {
+            return;
+        }
         batcher.setConfirmedTime(received.node(), received.time());
         received.unconfirmedWrites().forEach(write -> onRequest.accept(write, received.node()));
     }

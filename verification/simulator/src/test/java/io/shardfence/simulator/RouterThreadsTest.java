@@ -149,6 +149,28 @@ class RouterThreadsTest {
         assertThat(readRow(externalClient).value()).isEqualTo(NEW_VALUE);
     }
 
+    /** A connection that was accepted during a stall stays on the logic thread. */
+    @Test
+    void halfClosedScriptMayWriteAKeyThatTheLogicThreadHasJustWritten() {
+        // A client's first write needs a confirmation, which gives it a newer time.
+        runOperation(
+                new SimulatedClient(leader.getId(), leader.getProcess(), router.getPrimary()),
+                new Caller(),
+                OPERATION_KIND_SET,
+                OLD_VALUE);
+        simulation.getScheduler().runFor(100);
+        // The script's connection is accepted in the first poll after the reply.
+        ClientGroup.Handover handover = simulation.awaitResult(callback -> router.getPrimary()
+                .execute(new Caller(), OPERATION_KIND_SET, KEY, OLD_VALUE, TIMEOUT_MS, result -> {
+                    assertThat(result.status()).isEqualTo(Status.OK);
+                    leader.getProcess()
+                            .defer(() -> callback.accept(router.getGroup().prepareHandover()));
+                }));
+
+        assertThat(runAbandonedSet(handover, NEW_VALUE).status()).isEqualTo(Status.OK);
+        assertThat(readRow(externalClient).value()).isEqualTo(NEW_VALUE);
+    }
+
     /** With a whole limit for each thread, three routers filled their servers' queues, and a burst became a retry storm. */
     @Test
     void threadsTogetherAdmitNoMoreThanOneClient() {
