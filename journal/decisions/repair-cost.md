@@ -22,7 +22,7 @@ Its three replicas have two sources and three recipients. Each size ran **once**
 **The slope is 705 MiB/s and 9.2 CPU-s/GiB.** The smaller run happened to compact more. Without compactions the slope is 10.1.
 
 - **Fixed waits** are half of the small run. The repair timeout counts from a heartbeat's expiry, which takes up to 2 s, and the result waits for the next heartbeat. Beside the default timeout of 60 s neither matters.
-- **Transfers** take 60% of the rest, and mostly wait: they used about 2 of 32 cores, and moved 250 MiB/s of files. The suspect is the pacer's queue depth, which falls to 1 on a disk that six servers share. That was not measured.
+- **Transfers** take 60% of the rest, and mostly wait: they used about 2 of 32 cores, and moved 250 MiB/s of files. The suspect is the pacer's queue depth, which falls to 1 on a disk that six servers share. [A later entry](block-scans.md) confirms it.
 - **The comparison** takes 2 s, and 8.7 CPU-s/GiB.
 - **The tail** is 1.5 s of 8.5. Two sources serve three replicas, so one sends two.
 
@@ -52,6 +52,6 @@ So no option of RocksDB halves it. These were rejected by reasoning, or not buil
 | Scan only the new replica | A row that its source lacks would spread. |
 | Store a digest with each immutable file | The overwritten rows must be subtracted, and an eighth of the rows touches every block. It would also not show what a disk has lost since. |
 | Drop the recipient's verification, since the comparison reads the files | Saves a quarter of the reads. But a voter that is rebuilt in place may lead before its comparison, which also leaves out metadata. |
-| Decode the last level's blocks in Java, and merge the upper levels' entries into them | The way to about 2 CPU-s/GiB a scan, and so to the target. **Not built:** it needs RocksDB's own index and checksum formats, and a flush for each step, since no iterator shows a memtable's deletions. |
+| Decode the last level's blocks in Java, and merge the upper levels' entries into them | The way to about 2 CPU-s/GiB a scan, and so to the target. [Built later](block-scans.md), and it takes 2.5 to 3. |
 
 The latency was not traced. The scans' reads do not pass the pacer's limit on the queue depth, and up to 30 threads issue them.

@@ -151,8 +151,17 @@ public final class PrefixedStore implements KeyValueStore {
             snapshot.scanRows(
                     addPrefixes(ranges),
                     minVersion,
-                    (key, keyOffset, value) -> visitor.visitRow(key, keyOffset + prefix.length, value),
+                    skipPrefix(visitor),
                     nextKey -> onEnd.accept(convertNextKey(nextKey)));
+        }
+
+        @Override
+        public void checkRows(List<KeyRange> ranges, BulkVisitor visitor, Consumer<byte @Nullable []> onEnd) {
+            snapshot.checkRows(addPrefixes(ranges), skipPrefix(visitor), nextKey -> onEnd.accept(convertNextKey(nextKey)));
+        }
+
+        private BulkVisitor skipPrefix(BulkVisitor visitor) {
+            return (key, keyOffset, value) -> visitor.visitRow(key, keyOffset + prefix.length, value);
         }
 
         /** {@code newPrefix} is absolute, so that the file can be ingested into any namespace. */

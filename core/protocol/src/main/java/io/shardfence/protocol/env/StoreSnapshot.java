@@ -42,6 +42,11 @@ public interface StoreSnapshot extends AutoCloseable {
      */
     void scanRows(List<KeyRange> ranges, int minVersion, BulkVisitor visitor, Consumer<byte @Nullable []> onEnd);
 
+    /** As {@link #scanRows} of all versions, for a visitor that only compares the rows. The store may read them in a cheaper way. */
+    default void checkRows(List<KeyRange> ranges, BulkVisitor visitor, Consumer<byte @Nullable []> onEnd) {
+        scanRows(ranges, 0, visitor, onEnd);
+    }
+
     /** As {@link #readPage}, by {@link #scanRows}. */
     default void readBulkPage(List<KeyRange> ranges, int maxBytes, Consumer<StorePage> onPage) {
         List<byte[]> keys = new ArrayList<>();

@@ -40,7 +40,7 @@ public final class RangeScan implements AutoCloseable {
         for (int slice = 0; slice < SLICE_COUNT; slice++) {
             RowDigester digester = new RowDigester(state.getRowFormat(), StoreKeys.ID_PREFIX_BYTES);
             // A damaged row ends its slice, which suffices to fail the comparison.
-            snapshot.scanRows(selectSlice(extents, space, slice), 0, digester::addRow, nextKey -> {
+            snapshot.checkRows(selectSlice(extents, space, slice), digester::addRow, nextKey -> {
                 digest.setHash(digest.getHash() + digester.getHash())
                         .setDamagedRowCount(digest.getDamagedRowCount() + digester.getDamagedRowCount());
                 if (--remainingSliceCount == 0) {

@@ -131,7 +131,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
                     ? instance.createError("open", error)
                     : StorageException.forFailure("cannot open " + directory, e);
         }
-        flusher = new Flusher(database, threads, deletedRanges);
+        flusher = new Flusher(database, threads, deletedRanges, views);
         writer = new StoreWriter(database, threads, flusher, deletedRanges, views, monitor, errors);
         RowCache cache = new RowCache(
                 sizes.getRowCacheBytes(), ThreadLocalRandom.current().nextLong());

@@ -62,6 +62,12 @@ public final class BlockCompression implements AutoCloseable {
                 != computeChecksum(stored.slice(0, byteCount + 1))) {
             throw new MalformedTableException("a block of " + byteCount + " bytes does not match its checksum");
         }
+        return decodeVerifiedBlock(stored, target);
+    }
+
+    /** As {@link #decodeBlock}, for a caller that has verified the checksum. */
+    ByteBuffer decodeVerifiedBlock(ByteBuffer stored, ByteBuffer target) throws IOException {
+        int byteCount = stored.limit() - TableFormat.BLOCK_TRAILER_BYTES;
         ByteBuffer block = switch (stored.get(byteCount)) {
             case TableFormat.NO_COMPRESSION -> stored.limit(byteCount);
             case TableFormat.ZSTD_COMPRESSION -> decompressBlock(stored.limit(byteCount));
@@ -106,7 +112,7 @@ public final class BlockCompression implements AutoCloseable {
         return buffers[index].clear();
     }
 
-    private static int computeChecksum(ByteBuffer bytes) {
+    static int computeChecksum(ByteBuffer bytes) {
         CRC32C checksum = new CRC32C();
         checksum.update(bytes);
         return Integer.rotateRight((int) checksum.getValue(), CHECKSUM_MASK_ROTATION) + CHECKSUM_MASK_DELTA;

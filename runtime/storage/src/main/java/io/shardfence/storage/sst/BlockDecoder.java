@@ -12,7 +12,7 @@ import java.util.Arrays;
  */
 public final class BlockDecoder {
     /** The upper bits of a block's last word are flags. */
-    private static final int RESTART_COUNT_MASK = (1 << 28) - 1;
+    static final int RESTART_COUNT_MASK = (1 << 28) - 1;
 
     private ByteBuffer block = ByteBuffer.allocate(0);
     private byte[] bytes = {};

@@ -34,6 +34,7 @@ final class TableFormat {
     static final int DATA_RESTART_INTERVAL = 16;
 
     static final int INDEX_RESTART_INTERVAL = 1;
+    static final int PARTITIONED_INDEX_TYPE = 2;
 
     static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 

@@ -20,7 +20,6 @@ public final class TableProperties {
     private static final int SESSION_ID_RADIX = 36;
     private static final int UNKNOWN_COLUMN_FAMILY = Integer.MAX_VALUE;
     private static final int EXTERNAL_FILE_VERSION = 2;
-    private static final int PARTITIONED_INDEX_TYPE = 2;
 
     long entryCount;
     long deletionCount;
@@ -60,7 +59,7 @@ public final class TableProperties {
         putNumber("key.largest.seqno", 0);
         putText("comparator", "leveldb.BytewiseComparator");
         putText("compression", "ZSTD");
-        putFixed("block.based.table.index.type", PARTITIONED_INDEX_TYPE, Integer.BYTES);
+        putFixed("block.based.table.index.type", TableFormat.PARTITIONED_INDEX_TYPE, Integer.BYTES);
         putFixed("external_sst_file.version", EXTERNAL_FILE_VERSION, Integer.BYTES);
         putFixed("external_sst_file.global_seqno", 0, Long.BYTES);
         // These three make the file's unique id, which is also its key in the block cache.

@@ -2,6 +2,7 @@ package io.shardfence.storage.table;
 
 import io.shardfence.protocol.env.DiskPacer;
 import io.shardfence.protocol.env.TokenBucket;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -103,6 +104,19 @@ final class BulkIo {
         runPaced(false, byteCount, () -> channel.read(buffer, offset - skippedBytes));
         int end = Math.min(buffer.position(), skippedBytes + byteCount);
         return buffer.limit(end).position(Math.min(skippedBytes, end));
+    }
+
+    /** Fills the remainder of {@code target} with the bytes from {@code offset}. */
+    void readFully(FileChannel channel, long offset, ByteBuffer target) throws IOException {
+        for (long nextOffset = offset; target.hasRemaining(); ) {
+            int byteCount = Math.min(target.remaining(), BLOCK_BYTES - (int) (nextOffset % alignment));
+            ByteBuffer bytes = readBytes(channel, nextOffset, byteCount);
+            if (bytes.remaining() < byteCount) {
+                throw new EOFException("the file ends before offset " + (nextOffset + byteCount));
+            }
+            target.put(bytes);
+            nextOffset += byteCount;
+        }
     }
 
     /** Waits for the tasks that were submitted. */

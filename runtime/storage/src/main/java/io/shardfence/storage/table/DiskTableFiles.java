@@ -91,6 +91,11 @@ public final class DiskTableFiles extends TableFiles implements AutoCloseable {
         return checksum;
     }
 
+    /** Fills the remainder of {@code target} from one of the state store's files, under the limits on the rate and the queue depth. */
+    public void readFully(FileChannel channel, long offset, ByteBuffer target) throws IOException {
+        io.readFully(channel, offset, target);
+    }
+
     /** Records a read for an export, and blocks until the disk can spare the next. */
     public void paceRead(long byteCount, long durationNs) {
         io.paceRead(byteCount, durationNs);

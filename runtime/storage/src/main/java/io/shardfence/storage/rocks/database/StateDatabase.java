@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractEventListener;
@@ -75,6 +76,9 @@ public final class StateDatabase {
     public final TableNumbers tableNumbers;
     public final MarkFiles marks;
     public final RocksDB rocks;
+
+    /** The rows that bulk scans have read without RocksDB's merging iterator. */
+    public final AtomicLong blockScanRowCount = new AtomicLong();
 
     public StateDatabase(
             Path directory,

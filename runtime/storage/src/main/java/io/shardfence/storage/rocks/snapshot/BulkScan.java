@@ -3,9 +3,11 @@ package io.shardfence.storage.rocks.snapshot;
 import io.shardfence.storage.rocks.database.StateDatabase;
 import io.shardfence.storage.rocks.view.RowCursor;
 import io.shardfence.storage.table.DiskTableFiles;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import org.rocksdb.PerfContext;
 import org.rocksdb.PerfLevel;
 import org.rocksdb.RocksDB;
@@ -42,11 +44,20 @@ final class BulkScan implements RowCursor.Visitor {
     @Override
     public boolean visit(byte[] key, RowCursor cursor) throws RocksDBException {
         int valueLength = cursor.copyValue(valueBuffer);
-        unpacedRowByteCount += key.length + valueLength;
-        if (unpacedRowByteCount >= StateDatabase.READAHEAD_BYTES) {
-            paceReads();
-        }
-        return visitor.visitRow(key, valueLength <= BUFFER_BYTES ? valueBuffer : ByteBuffer.wrap(cursor.getValue()));
+        return passRow(key, valueLength <= BUFFER_BYTES ? valueBuffer : ByteBuffer.wrap(cursor.getValue()));
+    }
+
+    /** For a row of a {@link BlockScan}, whose value lies between the position and the limit of {@code value}. */
+    boolean visitBlockRow(byte[] key, ByteBuffer value) throws RocksDBException {
+        ByteBuffer copy = value.remaining() <= BUFFER_BYTES ? valueBuffer.clear() : ByteBuffer.allocate(value.remaining());
+        return passRow(key, copy.put(value).flip());
+    }
+
+    /** Such a read is paced by itself, so its wait does not count for RocksDB's reads. */
+    void readFully(FileChannel channel, long offset, ByteBuffer target) throws IOException {
+        long startWaitNs = getWaitClockNs();
+        tableFiles.readFully(channel, offset, target);
+        pacedWaitNs += getWaitClockNs() - startWaitNs;
     }
 
     void paceReads() {
@@ -57,6 +68,14 @@ final class BulkScan implements RowCursor.Visitor {
         }
         pacedWaitNs = getWaitClockNs();
         unpacedRowByteCount = 0;
+    }
+
+    private boolean passRow(byte[] key, ByteBuffer value) throws RocksDBException {
+        unpacedRowByteCount += key.length + value.limit();
+        if (unpacedRowByteCount >= StateDatabase.READAHEAD_BYTES) {
+            paceReads();
+        }
+        return visitor.visitRow(key, value);
     }
 
     /** Stands still while the thread computes, so that the pacer does not take slow code or a slow visitor for a busy disk. */

@@ -5,6 +5,7 @@ import io.shardfence.storage.rocks.database.StateDatabase;
 import io.shardfence.storage.rocks.view.RowCursor;
 import io.shardfence.storage.rocks.view.SnapshotView;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractTableFilter;
@@ -44,6 +45,21 @@ public final class LiveRowSource implements RowSource {
         StateDatabase database = context.database();
         long mark = database.marks.findMark(range, minVersion);
         return mark == 0 ? null : database.tableNumbers.createFilter(database.rocks, mark);
+    }
+
+    @Override
+    public @Nullable BlockScan openBlockScan(List<KeyRange> ranges, BulkScan scan) throws RocksDBException {
+        SnapshotView openedView = context.threads().awaitResult(view);
+        if (!BlockScan.isCheaperThanIterator(context.database(), ranges)) {
+            return null;
+        }
+        // The rows are preserved before the base is replaced, so a base without them is still right by itself.
+        SnapshotView.SharedSnapshot base = openedView.acquireBase();
+        if (openedView.preservedRows != null) {
+            context.views().releaseSnapshot(base);
+            return null;
+        }
+        return new BlockScan(context, openedView.overlay, base, ranges, scan);
     }
 
     @Override

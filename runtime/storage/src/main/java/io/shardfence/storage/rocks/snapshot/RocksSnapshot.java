@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractTableFilter;
 import org.rocksdb.ReadOptions;
@@ -80,7 +79,7 @@ public final class RocksSnapshot implements StoreSnapshot {
             Runnable[] delivery = {() -> onDamage.accept(new StorePage(keys, values, null))};
             runCall(() -> {
                 long[] byteCount = {0};
-                byte[] nextKey = visitRows(checkedRanges, reverse, ReadOptions::new, (key, cursor) -> {
+                byte[] nextKey = visitRows(checkedRanges, reverse, (key, cursor) -> {
                     if (keys.size() >= maxRowCount || byteCount[0] >= maxBytes) {
                         return false;
                     }
@@ -103,13 +102,27 @@ public final class RocksSnapshot implements StoreSnapshot {
     @Override
     public void scanRows(
             List<KeyRange> ranges, int minVersion, BulkVisitor visitor, Consumer<byte @Nullable []> onEnd) {
+        submitBulkScan(ranges, minVersion, false, visitor, onEnd);
+    }
+
+    @Override
+    public void checkRows(List<KeyRange> ranges, BulkVisitor visitor, Consumer<byte @Nullable []> onEnd) {
+        submitBulkScan(ranges, 0, true, visitor, onEnd);
+    }
+
+    private void submitBulkScan(
+            List<KeyRange> ranges,
+            int minVersion,
+            boolean isCheck,
+            BulkVisitor visitor,
+            Consumer<byte @Nullable []> onEnd) {
         List<KeyRange> checkedRanges = checkRanges(ranges);
         referenceCount.incrementAndGet();
         context.threads()
                 .bulkReaders
                 .submit(() -> runCall(() -> {
-                    byte[] nextKey =
-                            runBulkScan(checkedRanges, minVersion, (key, value) -> visitor.visitRow(key, 0, value));
+                    byte[] nextKey = runBulkScan(
+                            checkedRanges, minVersion, isCheck, (key, value) -> visitor.visitRow(key, 0, value));
                     context.threads().runOnLogicThread(() -> {
                         if (!closed) {
                             onEnd.accept(nextKey);
@@ -118,18 +131,27 @@ public final class RocksSnapshot implements StoreSnapshot {
                 }));
     }
 
-    /** RocksDB's own readahead grows with each file's scan. A fixed one would waste most of what it reads from small levels. */
-    private byte @Nullable [] runBulkScan(List<KeyRange> ranges, int minVersion, BulkScan.Visitor visitor)
-            throws RocksDBException {
-        try (AbstractTableFilter filter = source.createFilter(minVersion)) {
-            BulkScan scan = new BulkScan(context.database().rocks, visitor, context.tableFiles());
-            byte[] nextKey = visitRows(
-                    ranges,
-                    () -> {
-                        ReadOptions options = new ReadOptions().setFillCache(false);
-                        return filter == null ? options : options.setTableFilter(filter);
-                    },
-                    (key, cursor) -> !closed && scan.visit(key, cursor));
+    /**
+     * Only {@link #checkRows} uses a {@link BlockScan}, so that no stored row depends on it. RocksDB's own readahead grows with each file's scan. A
+     * fixed one would waste most of what it reads from small levels.
+     */
+    private byte @Nullable [] runBulkScan(
+            List<KeyRange> ranges, int minVersion, boolean isCheck, BulkScan.Visitor visitor) throws RocksDBException {
+        BulkScan scan = new BulkScan(context.database().rocks, (key, value) -> !closed && visitor.visitRow(key, value), context.tableFiles());
+        try (AbstractTableFilter filter = source.createFilter(minVersion);
+                BlockScan blocks = isCheck ? source.openBlockScan(ranges, scan) : null) {
+            byte[] nextKey = null;
+            for (int index = 0; index < ranges.size() && nextKey == null; index++) {
+                BlockScan.Result result = blocks == null
+                        ? new BlockScan.Result(null, ranges.get(index))
+                        : blocks.visitRows(ranges.get(index), scan::visitBlockRow);
+                nextKey = result.refusedKey();
+                if (nextKey == null && !result.remainder().isEmpty()) {
+                    ReadOptions options = new ReadOptions().setFillCache(false);
+                    nextKey = source.visitRows(
+                            result.remainder(), false, filter == null ? options : options.setTableFilter(filter), scan);
+                }
+            }
             scan.paceReads();
             return nextKey;
         }
@@ -196,7 +218,7 @@ public final class RocksSnapshot implements StoreSnapshot {
     private TableExport scanTable(TableRequest request, TableScan.Sink sink) throws RocksDBException {
         TableScan scan = new TableScan(
                 request.strippedByteCount(), request.newPrefix(), request.maxBytes(), request.check(), sink);
-        byte[] nextKey = runBulkScan(request.ranges(), 0, scan);
+        byte[] nextKey = runBulkScan(request.ranges(), 0, false, scan);
         return scan.hasRejectedRow()
                 ? TableExport.FAILED
                 : new TableExport(null, scan.getRowByteCount(), nextKey, false);
@@ -226,16 +248,11 @@ public final class RocksSnapshot implements StoreSnapshot {
     }
 
     /** Returns the key that {@code visitor} refused, or null if it took all. */
-    private byte @Nullable [] visitRows(List<KeyRange> ranges, Supplier<ReadOptions> options, RowCursor.Visitor visitor)
-            throws RocksDBException {
-        return visitRows(ranges, false, options, visitor);
-    }
-
     private byte @Nullable [] visitRows(
-            List<KeyRange> ranges, boolean reverse, Supplier<ReadOptions> options, RowCursor.Visitor visitor)
+            List<KeyRange> ranges, boolean reverse, RowCursor.Visitor visitor)
             throws RocksDBException {
         for (KeyRange subrange : ranges) {
-            byte[] refusedKey = source.visitRows(subrange, reverse, options.get(), visitor);
+            byte[] refusedKey = source.visitRows(subrange, reverse, new ReadOptions(), visitor);
             if (refusedKey != null) {
                 return refusedKey;
             }

@@ -2,6 +2,7 @@ package io.shardfence.storage.rocks.snapshot;
 
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.storage.rocks.view.RowCursor;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractTableFilter;
 import org.rocksdb.ReadOptions;
@@ -15,6 +16,11 @@ interface RowSource {
 
     /** Returns a filter that skips the table files without rows of {@code minVersion} or later, or null if none is known. */
     default @Nullable AbstractTableFilter createFilter(int minVersion) throws RocksDBException {
+        return null;
+    }
+
+    /** Returns null if only {@link #visitRows} can read {@code ranges}, or if that is cheaper. */
+    default @Nullable BlockScan openBlockScan(List<KeyRange> ranges, BulkScan scan) throws RocksDBException {
         return null;
     }
 

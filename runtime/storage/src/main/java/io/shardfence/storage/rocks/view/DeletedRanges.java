@@ -139,6 +139,6 @@ public final class DeletedRanges {
 
     private void addTombstone(WriteBatch batch, KeyRange range) throws RocksDBException {
         views.recordRange(range);
-        batch.deleteRange(range.start(), range.end());
+        views.addTombstone(batch, range);
     }
 }

@@ -69,5 +69,5 @@ public final class SnapshotView {
     }
 
     /** Native code would crash on a released snapshot, so its users are counted. */
-    public record SharedSnapshot(Snapshot snapshot, AtomicInteger referenceCount) {}
+    public record SharedSnapshot(Snapshot snapshot, UnflushedDeletions deletions, AtomicInteger referenceCount) {}
 }

@@ -16,7 +16,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
 import org.rocksdb.Snapshot;
+import org.rocksdb.WriteBatch;
 
 /** The open views of a store, and the changes to their ranges. Only the writer thread uses it, unless a method says otherwise. */
 public final class SnapshotViews {
@@ -28,6 +30,7 @@ public final class SnapshotViews {
     private final StoreThreads threads;
     private final Set<SnapshotView> views = new LinkedHashSet<>();
     private final Set<Snapshot> snapshots = Collections.newSetFromMap(new IdentityHashMap<>());
+    private UnflushedDeletions unflushedDeletions = UnflushedDeletions.NONE;
 
     public SnapshotViews(StateDatabase database, StoreThreads threads) {
         this.database = database;
@@ -54,7 +57,7 @@ public final class SnapshotViews {
     public SharedSnapshot takeSnapshot() {
         Snapshot snapshot = database.rocks.getSnapshot();
         snapshots.add(snapshot);
-        return new SharedSnapshot(snapshot, new AtomicInteger(1));
+        return new SharedSnapshot(snapshot, unflushedDeletions, new AtomicInteger(1));
     }
 
     /** Any thread may call it. */
@@ -106,6 +109,28 @@ public final class SnapshotViews {
                     .max(Comparator.comparingLong(RangeChanges::getByteCount))
                     .ifPresent(RangeChanges::collapse);
         }
+    }
+
+    /** Every deletion of a key must enter its batch here. */
+    public void addDeletion(WriteBatch batch, byte[] key) throws RocksDBException {
+        batch.delete(key);
+        unflushedDeletions = unflushedDeletions.addDeletion(key, null);
+    }
+
+    /** Every range tombstone must enter its batch here. */
+    void addTombstone(WriteBatch batch, KeyRange range) throws RocksDBException {
+        batch.deleteRange(range.start(), range.end());
+        unflushedDeletions = unflushedDeletions.addDeletion(range.start(), range.end());
+    }
+
+    /** The memtable was switched after the last batch, and no other waited for its flush. */
+    public void recordFlushStart() {
+        unflushedDeletions = unflushedDeletions.beginFlush();
+    }
+
+    /** No memtable waits for its flush. */
+    public void recordFlushEnd() {
+        unflushedDeletions = unflushedDeletions.endFlush();
     }
 
     /** For a tombstone or an ingestion. A range that only joins the {@link DeletedRanges} keeps its rows. */

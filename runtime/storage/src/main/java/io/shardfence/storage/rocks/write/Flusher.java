@@ -3,6 +3,7 @@ package io.shardfence.storage.rocks.write;
 import io.shardfence.storage.rocks.database.StateDatabase;
 import io.shardfence.storage.rocks.database.StoreThreads;
 import io.shardfence.storage.rocks.view.DeletedRanges;
+import io.shardfence.storage.rocks.view.SnapshotViews;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -18,6 +19,7 @@ public final class Flusher {
     private final StateDatabase database;
     private final StoreThreads threads;
     private final DeletedRanges deletedRanges;
+    private final SnapshotViews views;
     private final FlushOptions options;
     private List<Runnable> waitingCallbacks = new ArrayList<>();
     private List<Runnable> runningCallbacks = List.of();
@@ -26,7 +28,8 @@ public final class Flusher {
     private long startTimeNs;
     private boolean pollScheduled;
 
-    public Flusher(StateDatabase database, StoreThreads threads, DeletedRanges deletedRanges) {
+    public Flusher(StateDatabase database, StoreThreads threads, DeletedRanges deletedRanges, SnapshotViews views) {
+        this.views = views;
         this.deletedRanges = deletedRanges;
         this.database = database;
         this.threads = threads;
@@ -79,11 +82,13 @@ public final class Flusher {
         boolean flushing = database.rocks.getLongProperty("rocksdb.num-immutable-mem-table") > 0;
         if (!flushing) {
             durableSequence = runningSequence;
+            views.recordFlushEnd();
             runningCallbacks.forEach(Runnable::run);
             runningCallbacks = List.of();
             long sequence = database.rocks.getLatestSequenceNumber();
             if (!waitingCallbacks.isEmpty() && startFlush()) {
                 runningSequence = sequence;
+                views.recordFlushStart();
                 runningCallbacks = waitingCallbacks;
                 waitingCallbacks = new ArrayList<>();
             }

@@ -254,7 +254,7 @@ public final class StoreWriter {
             previous = point;
             addedPoints.add(point);
             if (point.value() == null) {
-                batch.delete(point.key());
+                views.addDeletion(batch, point.key());
             } else {
                 deletedRanges.excludeKey(batch, point.key());
                 batch.put(point.key(), point.value());
@@ -275,7 +275,7 @@ public final class StoreWriter {
         } else if (!keys.isEmpty()) {
             views.recordRange(range);
             for (byte[] key : keys) {
-                batch.delete(key);
+                views.addDeletion(batch, key);
             }
         }
     }
