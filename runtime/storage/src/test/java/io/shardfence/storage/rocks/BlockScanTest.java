@@ -2,7 +2,10 @@ package io.shardfence.storage.rocks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardfence.protocol.env.TokenBucket;
+import io.shardfence.fakes.FakeScheduler;
 import io.shardfence.protocol.env.BulkVisitor;
+import io.shardfence.protocol.env.DiskPacer;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.StoreSnapshot;
 import io.shardfence.storage.rocks.database.LiveTable;
@@ -196,6 +199,30 @@ class BlockScanTest {
 
             assertThat(getBlockScanRowCount()).isEqualTo(ROW_COUNT);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void scanIsChargedForTheBytesOfItsFiles(boolean isCheck) {
+        // A restart empties the block cache.
+        driver.close();
+        driver = new StoreDriver(directory, SmallStores::openWithoutReclamation);
+        TokenBucket bucket = new TokenBucket(new FakeScheduler(1));
+        DiskPacer.Rate rate = new DiskPacer.Rate(bucket, durationUs -> {});
+        driver.store.getTableFiles().setDiskPacer(new DiskPacer(rate, rate, (isWrite, durationUs) -> 1));
+        long tableBytes = driver.store.getDatabase().estimateTableBytes(RANGE);
+
+        try (StoreSnapshot snapshot = driver.store.openSnapshot(RANGE)) {
+            collectRows(Integer.MAX_VALUE, (visitor, onEnd) -> {
+                if (isCheck) {
+                    snapshot.checkRows(List.of(RANGE), visitor, onEnd);
+                } else {
+                    snapshot.scanRows(List.of(RANGE), 0, visitor, onEnd);
+                }
+            });
+        }
+
+        assertThat(bucket.getChargedByteCount()).isBetween(tableBytes * 9 / 10, tableBytes * 3 / 2);
     }
 
     /** Releases up to 0.6.2 wrote their exports with this writer. */

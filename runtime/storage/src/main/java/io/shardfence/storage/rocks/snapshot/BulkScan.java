@@ -4,26 +4,27 @@ import io.shardfence.storage.rocks.database.StateDatabase;
 import io.shardfence.storage.rocks.view.RowCursor;
 import io.shardfence.storage.table.DiskTableFiles;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import org.rocksdb.PerfContext;
-import org.rocksdb.PerfLevel;
-import org.rocksdb.RocksDB;
+import java.nio.charset.StandardCharsets;
 import org.rocksdb.RocksDBException;
 
-/** Passes the rows of a long scan to a visitor. It charges the pacer for the blocks that its thread reads, and blocks to keep the rate. */
+/** Passes the rows of a long scan to a visitor. It charges the pacer for the bytes that its thread reads, and blocks to keep the rate. */
 final class BulkScan implements RowCursor.Visitor {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final int BUFFER_BYTES = 64 << 10;
+    private static final String READ_COUNTER_LABEL = "rchar: ";
+    private static final int READ_COUNTER_LINE_BYTES = 32;
 
     /** RocksJava fills an array faster than a direct buffer, whose class it looks up twice in each call. */
     private final ByteBuffer valueBuffer = ByteBuffer.allocate(BUFFER_BYTES);
 
     private final BulkScan.Visitor visitor;
     private final DiskTableFiles tableFiles;
-    private final PerfContext threadCounters;
+    private long pacedReadByteCount = readThreadByteCount();
     private long unpacedRowByteCount;
     private long pacedWaitNs = getWaitClockNs();
 
@@ -33,12 +34,9 @@ final class BulkScan implements RowCursor.Visitor {
     }
 
     /** Must run on the thread that scans. */
-    BulkScan(RocksDB database, BulkScan.Visitor visitor, DiskTableFiles tableFiles) {
+    BulkScan(BulkScan.Visitor visitor, DiskTableFiles tableFiles) {
         this.visitor = visitor;
         this.tableFiles = tableFiles;
-        database.setPerfLevel(PerfLevel.ENABLE_COUNT);
-        threadCounters = database.getPerfContext();
-        threadCounters.reset();
     }
 
     @Override
@@ -56,13 +54,15 @@ final class BulkScan implements RowCursor.Visitor {
     /** Such a read is paced by itself, so its wait does not count for RocksDB's reads. */
     void readFully(FileChannel channel, long offset, ByteBuffer target) throws IOException {
         long startWaitNs = getWaitClockNs();
+        pacedReadByteCount += target.remaining();
         tableFiles.readFully(channel, offset, target);
         pacedWaitNs += getWaitClockNs() - startWaitNs;
     }
 
     void paceReads() {
-        long byteCount = threadCounters.getBlockReadByte();
-        threadCounters.reset();
+        long readByteCount = readThreadByteCount();
+        long byteCount = readByteCount < 0 ? unpacedRowByteCount : readByteCount - pacedReadByteCount;
+        pacedReadByteCount = readByteCount + READ_COUNTER_LINE_BYTES;
         if (byteCount > 0) {
             tableFiles.paceRead(byteCount, Math.max(0, getWaitClockNs() - pacedWaitNs));
         }
@@ -76,6 +76,18 @@ final class BulkScan implements RowCursor.Visitor {
             paceReads();
         }
         return visitor.visitRow(key, value);
+    }
+
+    /** Returns the bytes that this thread has read, or -1 if the kernel does not count them. RocksDB's counter omits its readahead. */
+    private static long readThreadByteCount() {
+        byte[] bytes = new byte[READ_COUNTER_LINE_BYTES];
+        try (RandomAccessFile file = new RandomAccessFile("/proc/thread-self/io", "r")) {
+            file.readFully(bytes);
+        } catch (IOException e) {
+            return -1;
+        }
+        String text = new String(bytes, StandardCharsets.US_ASCII);
+        return Long.parseLong(text, READ_COUNTER_LABEL.length(), text.indexOf('\n'), 10);
     }
 
     /** Stands still while the thread computes, so that the pacer does not take slow code or a slow visitor for a busy disk. */

@@ -137,7 +137,7 @@ public final class RocksSnapshot implements StoreSnapshot {
      */
     private byte @Nullable [] runBulkScan(
             List<KeyRange> ranges, int minVersion, boolean isCheck, BulkScan.Visitor visitor) throws RocksDBException {
-        BulkScan scan = new BulkScan(context.database().rocks, (key, value) -> !closed && visitor.visitRow(key, value), context.tableFiles());
+        BulkScan scan = new BulkScan((key, value) -> !closed && visitor.visitRow(key, value), context.tableFiles());
         try (AbstractTableFilter filter = source.createFilter(minVersion);
                 BlockScan blocks = isCheck ? source.openBlockScan(ranges, scan) : null) {
             byte[] nextKey = null;
