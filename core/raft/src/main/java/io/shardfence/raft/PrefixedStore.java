@@ -157,7 +157,8 @@ public final class PrefixedStore implements KeyValueStore {
 
         @Override
         public void checkRows(List<KeyRange> ranges, BulkVisitor visitor, Consumer<byte @Nullable []> onEnd) {
-            snapshot.checkRows(addPrefixes(ranges), skipPrefix(visitor), nextKey -> onEnd.accept(convertNextKey(nextKey)));
+            snapshot.checkRows(
+                    addPrefixes(ranges), skipPrefix(visitor), nextKey -> onEnd.accept(convertNextKey(nextKey)));
         }
 
         private BulkVisitor skipPrefix(BulkVisitor visitor) {

@@ -78,7 +78,8 @@ final class BlockInput implements AutoCloseable {
                 ? 0
                 : checksumContext ^ ((int) handle.offset() + (int) (handle.offset() >>> Integer.SIZE));
         if (stored.getInt(byteCount + 1) != computeChecksum(stored, byteCount) + modifier) {
-            throw new MalformedTableException("the block at offset " + handle.offset() + " does not match its checksum");
+            throw new MalformedTableException(
+                    "the block at offset " + handle.offset() + " does not match its checksum");
         }
         block = compression.decodeVerifiedBlock(stored, block);
         return block;

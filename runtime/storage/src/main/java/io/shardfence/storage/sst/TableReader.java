@@ -41,7 +41,8 @@ public final class TableReader implements AutoCloseable {
             Map<String, byte[]> metaindex = readNamedValues(blocks.metaindex);
             Map<String, byte[]> properties = readNamedValues(BlockHandle.decode(openValue(metaindex, "properties")));
             if (openValue(properties, "num.range-deletions").readRawVarint64() != 0
-                    || openValue(properties, "block.based.table.index.type").readFixed32() != TableFormat.PARTITIONED_INDEX_TYPE) {
+                    || openValue(properties, "block.based.table.index.type").readFixed32()
+                            != TableFormat.PARTITIONED_INDEX_TYPE) {
                 throw new MalformedTableException("the file has range tombstones, or an index without partitions");
             }
             separatorTrailerBytes =
@@ -159,7 +160,8 @@ public final class TableReader implements AutoCloseable {
         for (BlockHandle handle : indexHandles) {
             ByteBuffer block = blocks.readBlock(handle, indexHandles.get(indexHandles.size() - 1));
             // A flag marks evenly spaced keys. One that changed the layout would fail the check of the length.
-            int entryCount = block.order(ByteOrder.LITTLE_ENDIAN).getInt(block.limit() - Integer.BYTES) & BlockDecoder.RESTART_COUNT_MASK;
+            int entryCount = block.order(ByteOrder.LITTLE_ENDIAN).getInt(block.limit() - Integer.BYTES)
+                    & BlockDecoder.RESTART_COUNT_MASK;
             CodedInputStream input = CodedInputStream.newInstance(block);
             for (int index = 0; index < entryCount; index++) {
                 int sharedLength = input.readRawVarint32();

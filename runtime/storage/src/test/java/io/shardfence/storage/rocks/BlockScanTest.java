@@ -2,12 +2,12 @@ package io.shardfence.storage.rocks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shardfence.protocol.env.TokenBucket;
 import io.shardfence.fakes.FakeScheduler;
 import io.shardfence.protocol.env.BulkVisitor;
 import io.shardfence.protocol.env.DiskPacer;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.StoreSnapshot;
+import io.shardfence.protocol.env.TokenBucket;
 import io.shardfence.storage.rocks.database.LiveTable;
 import io.shardfence.storage.rocks.database.StateDatabase;
 import java.io.IOException;
@@ -169,19 +169,22 @@ class BlockScanTest {
         changeRows(500);
         driver.flush();
         try (StoreSnapshot snapshot = driver.store.openSnapshot(RANGE)) {
-            List<String> expected = collectRows(Integer.MAX_VALUE, (visitor, onEnd) -> snapshot.scanRows(List.of(RANGE), 0, visitor, onEnd));
+            List<String> expected = collectRows(
+                    Integer.MAX_VALUE, (visitor, onEnd) -> snapshot.scanRows(List.of(RANGE), 0, visitor, onEnd));
             boolean[] compacted = {false};
 
-            List<String> actual = collectRows(Integer.MAX_VALUE, (visitor, onEnd) -> snapshot.checkRows(
-                    List.of(RANGE),
-                    (key, keyOffset, value) -> {
-                        if (!compacted[0]) {
-                            compacted[0] = true;
-                            driver.compactAllLevels();
-                        }
-                        return visitor.visitRow(key, keyOffset, value);
-                    },
-                    onEnd));
+            List<String> actual = collectRows(
+                    Integer.MAX_VALUE,
+                    (visitor, onEnd) -> snapshot.checkRows(
+                            List.of(RANGE),
+                            (key, keyOffset, value) -> {
+                                if (!compacted[0]) {
+                                    compacted[0] = true;
+                                    driver.compactAllLevels();
+                                }
+                                return visitor.visitRow(key, keyOffset, value);
+                            },
+                            onEnd));
 
             assertThat(actual).isEqualTo(expected);
             assertThat(getBlockScanRowCount()).isPositive();
@@ -263,7 +266,8 @@ class BlockScanTest {
         driver.close();
         driver = new StoreDriver(directory, SmallStores::openWithoutReclamation);
         LiveTable table = driver.store.getDatabase().listTables().stream()
-                .filter(candidate -> candidate.level() == level && candidate.range().overlaps(RANGE))
+                .filter(candidate ->
+                        candidate.level() == level && candidate.range().overlaps(RANGE))
                 .findFirst()
                 .orElseThrow();
         try (RandomAccessFile file = new RandomAccessFile(table.path().toFile(), "rw")) {
@@ -329,7 +333,8 @@ class BlockScanTest {
         byte[] value = switch (random.nextInt(500)) {
             case 0, 1 -> new byte[0];
             case 2 -> new byte[70_000];
-            default -> row % 1_000 < 300 ? StoreDriver.createValue(random.nextLong()) : JsonRows.createPayment(random, row);
+            default ->
+                row % 1_000 < 300 ? StoreDriver.createValue(random.nextLong()) : JsonRows.createPayment(random, row);
         };
         driver.putRow(StoreDriver.createKey(STORAGE_ID, row), value);
     }
@@ -376,7 +381,8 @@ class BlockScanTest {
     /** Returns the number of rows. */
     private int assertSameRows(StoreSnapshot snapshot, List<KeyRange> ranges, int maxRowCount) {
         List<String> actual = collectRows(maxRowCount, (visitor, onEnd) -> snapshot.checkRows(ranges, visitor, onEnd));
-        List<String> expected = collectRows(maxRowCount, (visitor, onEnd) -> snapshot.scanRows(ranges, 0, visitor, onEnd));
+        List<String> expected =
+                collectRows(maxRowCount, (visitor, onEnd) -> snapshot.scanRows(ranges, 0, visitor, onEnd));
         int index = Arrays.mismatch(actual.toArray(), expected.toArray());
         if (index >= 0) {
             assertThat(actual.get(index)).as("row %d", index).isEqualTo(expected.get(index));

@@ -122,7 +122,8 @@ final class BlockScan implements AutoCloseable {
                 }
                 value = source.getValue();
             } catch (RocksDBException | IOException e) {
-                LoggerFactory.getLogger(BlockScan.class).debug("the iterator reads the rest of {}: {}", range, e.toString());
+                LoggerFactory.getLogger(BlockScan.class)
+                        .debug("the iterator reads the rest of {}: {}", range, e.toString());
                 byte[] nextKey = lastKey == null ? range.start() : Arrays.copyOf(lastKey, lastKey.length + 1);
                 return new Result(null, new KeyRange(nextKey, range.end()));
             }
@@ -199,7 +200,9 @@ final class BlockScan implements AutoCloseable {
     private boolean isTableDue(@Nullable EntrySource next) {
         return !pendingTables.isEmpty()
                 && (next == null
-                        || Arrays.compareUnsigned(pendingTables.element().range().start(), next.key) <= 0);
+                        || Arrays.compareUnsigned(
+                                        pendingTables.element().range().start(), next.key)
+                                <= 0);
     }
 
     /** A file that ends before {@code unreadRange} has no entry left in the queue, because the scan has passed its last key. */

@@ -47,7 +47,8 @@ final class BulkScan implements RowCursor.Visitor {
 
     /** For a row of a {@link BlockScan}, whose value lies between the position and the limit of {@code value}. */
     boolean visitBlockRow(byte[] key, ByteBuffer value) throws RocksDBException {
-        ByteBuffer copy = value.remaining() <= BUFFER_BYTES ? valueBuffer.clear() : ByteBuffer.allocate(value.remaining());
+        ByteBuffer copy =
+                value.remaining() <= BUFFER_BYTES ? valueBuffer.clear() : ByteBuffer.allocate(value.remaining());
         return passRow(key, copy.put(value).flip());
     }
 

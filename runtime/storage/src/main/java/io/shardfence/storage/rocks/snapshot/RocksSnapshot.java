@@ -248,8 +248,7 @@ public final class RocksSnapshot implements StoreSnapshot {
     }
 
     /** Returns the key that {@code visitor} refused, or null if it took all. */
-    private byte @Nullable [] visitRows(
-            List<KeyRange> ranges, boolean reverse, RowCursor.Visitor visitor)
+    private byte @Nullable [] visitRows(List<KeyRange> ranges, boolean reverse, RowCursor.Visitor visitor)
             throws RocksDBException {
         for (KeyRange subrange : ranges) {
             byte[] refusedKey = source.visitRows(subrange, reverse, new ReadOptions(), visitor);

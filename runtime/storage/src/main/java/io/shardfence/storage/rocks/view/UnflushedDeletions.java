@@ -12,8 +12,8 @@ public final class UnflushedDeletions {
     /** A memtable with more counts as having a tombstone over all keys, which bounds the memory and each scan's preparation. */
     private static final int MAX_DELETION_COUNT = 20_000;
 
-    private static final Deletion ALL_KEYS = new Deletion(
-            BackgroundErrors.ALL_KEYS.start(), BackgroundErrors.ALL_KEYS.end(), MAX_DELETION_COUNT, null);
+    private static final Deletion ALL_KEYS =
+            new Deletion(BackgroundErrors.ALL_KEYS.start(), BackgroundErrors.ALL_KEYS.end(), MAX_DELETION_COUNT, null);
 
     private final @Nullable Deletion active;
     private final @Nullable Deletion flushing;
@@ -52,5 +52,9 @@ public final class UnflushedDeletions {
     }
 
     @SuppressWarnings("ArrayRecordComponent")
-    private record Deletion(byte[] key, byte @Nullable [] endKey, int count, @Nullable Deletion previous) {}
+    private record Deletion(
+            byte[] key,
+            byte @Nullable [] endKey,
+            int count,
+            @Nullable Deletion previous) {}
 }
