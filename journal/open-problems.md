@@ -38,7 +38,17 @@ Figures are of 0.5.0, unless they name another version.
 | Coordinators | After a power cut, one broken link between two of three coordinators, or between two servers that share half of the witness shards, keeps the whole cluster from serving. If half of the witness shards are lost for good, no stop is OK. |
 | Upgrades | No test fails if a change lacks its gate. |
 | Backup | The first backup after an upgrade, a recreation or the loss of all coordinators cannot notice a mount that is missing on every machine. |
-| Scale | The leader's ticks, `status` and the balancer visit all shards: with 10,000 an idle coordinator takes 15% of a core, and a turn up to 353 ms. Its TLS handshakes have no limit. |
+| Scale | The leader's ticks, one step of `status` and each search of the balancer visit all shards. Its TLS handshakes have no limit, and a router has a connection to every server. On 400 machines the leader changed once without a fault, as a rebalance began. |
+| Slow servers | A server that is slow but alive keeps its replicas. On 400 machines one had a part in 40 to 70% of the slowest writes, which took up to 5.7 s. The balancer [selects it again](decisions/stalled-freezes.md) after a move has stalled. |
+| RESP | When 400 routers begin at 60,000 writes a second, 0.8% of a minute's operations fail. The median write then takes 433 ms on one-core servers. |
+| RESP | On an overloaded machine, a half-closed pipeline of 20,000 writes once had only 1,024 applied. The likely cause is by design: an end of input 50 ms after the last command counts as a client's timeout. At twice the sustainable rate, 12% of the writes there ended `UNKNOWN`. |
+| Prune | Without verification records it reads the kept backup on one server, and with 4,000 shards had not finished after 2 minutes. A schedule does not verify the replaced layers of older kept backups again. |
+| Backup | On 400 busy one-core servers no cut fitted into 200 ms, and `--max-pause 1s` worked. The automatic raise of the pause has not run on separate machines. By reading, a smaller merge can displace the result of `merge --all`, which loses no row. |
+| HTTP | A restore, export or import that is in a call which ignores interrupts can outlast its lease. By reading, a large import can take 500 MiB of the node's heap. |
+| Lost nodes | If donor and recipient both lose a move, its range reads as empty until an operator imports the saved rows. A shard without a survivor cannot be recreated: no backup succeeds, and the remedy is `salvage` into a new cluster. |
+| Lost nodes | A shard of one replica on an old disk gets no correction of its ownership. A correction that also splits chunks drops inherited receipts. A node that was declared lost, but only cut off, serves until it reaches a survivor. |
+| Users | A node that has missed a removal, or is empty, serves that credential the rows that it can reach, and its own routes, until it hears of the change. `POST /v1/restore/volumes` lists no credential files if the snapshots predate the first change of users. |
+| Drain | With 200,000 chunks, under holds and step-downs on an overloaded machine, a drain [moved 4 chunks a second](decisions/check-0.7-exports.md) and failed the black-box check of liveness. The cause is not isolated. |
 | Recovery | A group of three still [waits](../docs/internals/recovery.md) if a second replica crashes within 2 minutes of a silent death, or if one of three machines that each run a coordinator and a server stays off after all stopped. |
 | Store | A long reader pins other ranges too if its changed rows do not fit twice. Opening a rebuilt replica scans metadata on the event loop. An ingestion waits for a compaction. Some aborts are followed by 300 MiB of compaction. At 40,000 table files, each flush and each ingestion of a moved chunk takes [50 to 100 ms](decisions/dense-servers.md). |
 | Splits | A shard visits each of its occupied chunks in one turn. The mean chunk stays between 48 and 96 MiB. The reads that measure the halves go on under a hold. |
@@ -57,7 +67,9 @@ These are of 0.7.0:
 | Target | State | What stands in the way |
 |---|---|---|
 | Chunk moves: 1,200 MiB/s, 15 CPU-s/GiB, and 5 ms more at p99 | 451 to 525, 33 to 44, and 17 to 30 ms more | The shared disk allows 570 to 680 MiB/s. [Exports](decisions/move-cost.md) take 16 CPU-s/GiB, and [two peaks](decisions/move-latency.md) of latency remain in a process's first move. |
-| Repair: 1,500 MiB/s and 6 CPU-s/GiB | 705 and 9.2, by the slope of single runs | [The comparison's two scans](decisions/repair-cost.md), and transfers that wait |
+| Repair: 1,500 MiB/s and 6 CPU-s/GiB | 705 and 9.2, by the slope of single runs | On a shared disk [the pacer's queue depth stays at 1](decisions/block-scans.md). The comparison's scans have since fallen from 9.4 to about 5.6 CPU-s/GiB, which made a repair no faster. |
+| 400 one-core servers: 3,000 MiB/s, with a tail of 15% | 470, and 36% | [The users' packets take 57% of each core](decisions/where-the-time-goes.md#what-stands-in-the-way) |
+| p99 time to safe there: 50, 50, 100 and 450 ms | 163, 315, 320 and 577, of about 110 commands each | A stop needs commits on busy shards, whose write p99 was 240 ms. |
 | Tiny chunks within the latency bound | 37,600 a second, but at a p99 of 16 to 21 ms against 6 to 10 | Not traced |
 | Full backup: 800 MiB/s and 6 CPU-s/GiB | 193 and 26, at 700 MiB | [Two scans](decisions/upload-cost.md) alone take more than 6. |
 | Restore: 1,000 MiB/s and 10 CPU-s/GiB; import: 400 and 40 | 534 and 31; 183 and 79 | [Building the files](decisions/loads.md#results). Half of the import's command is the parsing of JSON, and a third compression. |
@@ -68,12 +80,10 @@ These are of 0.5.0:
 
 | Target | State |
 |---|---|
-| Write p99 within 1.5 times its value when stopped | 1.2 to 2.3 times on `dense`, 1.9 on capped links, 1.52 on 400 servers, and 2 to 5 during repairs. One machine misses it too, and `archive` in two runs of three. |
+| Write p99 within 1.5 times its value when stopped | 1.2 to 2.3 times on `dense`, 1.9 on capped links, and 2 to 5 during repairs. One machine misses it too, and `archive` in two runs of three. |
 | 400 MiB/s on one machine, and twice the best peer | The disk allows 280 |
 | 110 MiB/s on `dense`, within 20% from run to run | 118 to 168 on one set of machines, and 78 to 84 on another. A process's first move was not timed alone. |
 | 40 MiB/s with disks capped at 60 | 34 |
-| 1,500 MiB/s on 400 one-core servers, through the last chunk | 1,242, and about 750 with the tail. The moves lasted 3 minutes and the load 12, not 20. |
-| Time to safe under step-downs: 25 ms on `dense`, 50 on 400 servers | At most 44 and 669, of seven each. The longest write on 400 servers took 2 s then. Neither was traced. |
 | The `archive` figures of 0.2.0 | Peak writes are 36% lower, and moves without load 6%. Write latency and time to safe are not won back. Moves under load reach 9,227 a second, of 10,000. |
 | Repair at 600 MiB/s, growing with the cluster | 82 to 94, and 225 without load or budget. It does not grow. |
 | Bytes and load within 5% | Unequal disks ended 68 to 79% full. Only hot shards are acted on. |
@@ -130,8 +140,10 @@ With 700 MiB of rows, a full backup takes about 40% more CPU time than in 0.6.2,
 - The base level's size, followers' delayed applying and the limit on store calls have no tests of their own. `CheckpointsTest` timed out once on a busy machine.
 - [The final check](decisions/final-check-0.6.2.md) lists what it left out. An [independent check](decisions/independent-check-0.5.md) with GiB of rows last ran on f197680d, before 0.5.0.
 - The comparison of builds was measured for 0.6.2 only on `archive`. The window for catching up and the floor of a link's window were not timed alone.
-- No run on 1,000 machines, on AArch64, under a real cgroup limit, or under systemd with the new unit.
+- The published rates of moves and backups predate the change that charges exports and backups for all their reads.
+- On 400 machines, no chunk had more than 7 MiB, and no power cut or schedule ran. Nothing compared 12 servers with 48.
+- No run of this version on 1,000 machines, on AArch64, under a real cgroup limit, or under systemd with the new unit.
 - No test fails if the `snapshot` command [omits its check](decisions/test-change-review-0.7.md) of the shard's entries.
 - Seen once: the process of a paused server vanished during a [check of RESP](decisions/check-0.7-resp.md).
-- `watch.pml` has one key. Parallel exports, the correction of ownership after `recover --lost-nodes`, the skipping of table files and the checks of long commands have no model. Formation permits are argued, not model-checked. The model of table files has no change of members.
+- `watch.pml` has one key. The handover of connections to router threads, parallel exports, the correction of ownership after `recover --lost-nodes`, the skipping of table files and the checks of long commands have no model. Formation permits are argued, not model-checked. The model of table files has no change of members.
 - That a revocation ends with a membership change is argued, not model-checked.
