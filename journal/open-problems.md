@@ -47,6 +47,7 @@ Figures are of 0.5.0, unless they name another version.
 | HTTP | A restore, export or import that is in a call which ignores interrupts can outlast its lease. By reading, a large import can take 500 MiB of the node's heap. |
 | Lost nodes | If donor and recipient both lose a move, its range reads as empty until an operator imports the saved rows. A shard without a survivor cannot be recreated: no backup succeeds, and the remedy is `salvage` into a new cluster. |
 | Lost nodes | A shard of one replica on an old disk gets no correction of its ownership. A correction that also splits chunks drops inherited receipts. A node that was declared lost, but only cut off, serves until it reaches a survivor. |
+| Lost nodes | The operator must know whether a donor's saved rows or the backup are newer. By reading, a shard can [miss the correction](decisions/test-change-review-0.7-boundaries.md#fixes) after `--trust-disks` if two successive leaders fail between their first two entries. |
 | Users | A node that has missed a removal, or is empty, serves that credential the rows that it can reach, and its own routes, until it hears of the change. `POST /v1/restore/volumes` lists no credential files if the snapshots predate the first change of users. |
 | Drain | With 200,000 chunks, under holds and step-downs on an overloaded machine, a drain [moved 4 chunks a second](decisions/check-0.7-exports.md) and failed the black-box check of liveness. The cause is not isolated. |
 | Recovery | A group of three still [waits](../docs/internals/recovery.md) if a second replica crashes within 2 minutes of a silent death, or if one of three machines that each run a coordinator and a server stays off after all stopped. |
@@ -133,6 +134,7 @@ With 700 MiB of rows, a full backup takes about 40% more CPU time than in 0.6.2,
 - No test changes the throttle of a job that data directory 5, 6 or 7 began. The test of the peers of added shards covers only the placement without copysets.
 - The simulator takes a restore's loaded rows from the shards' state, not from acknowledgements. It changes no users, its merges have no rows, and its random campaigns lose no node for good.
 - No move of over 3 GiB on one machine, no move with TLS there, no server with 100 GiB, and no `compare-peers` with JSON rows was timed. Serving was timed only with 256-byte rows in memory.
+- No test fails if a read permit ignores a doubt of ownership. The simulator's operator resupplies a job's secrets, which would hide a leader that never fetches them.
 - Grafana has not loaded the dashboard; only its queries ran. The costs of the latency counters and of the client jar's TLS were not measured.
 - The whole of `.ci/run` was not run on 2 cores.
 - No test bounds write p99 for link and disk together. The delivery of `--latency-budget` is tested only against fake shards.

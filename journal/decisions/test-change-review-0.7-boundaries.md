@@ -35,3 +35,5 @@ A model that wrote none of these changes read the diffs from 296d377c to 4110eca
 | 22bfc1b1, credentials | None. The refusal is retryable, so it denies no earlier attempt that has committed. |
 
 A wrong guess: a replica could drop that mark while it fetches older entries. The answers of its recovery raise its term before the mark is set.
+
+After this review, the manual and `recover` say to import only the backup if it is newer, permits check the doubt, and `PaymentsApplicationTest` also runs its three former reshards at the full rate.

@@ -44,6 +44,9 @@ class PaymentsApplicationTest {
             reshardWithLeaderChanges("0-1", "server-2");
             reshardWithLeaderChanges("2-3", "server-3");
             reshardWithLeaderChanges("0-1", "server-1");
+            reshardAtFullRate("2-3", "server-2");
+            reshardAtFullRate("0-1", "server-3");
+            reshardAtFullRate("2-3", "server-1");
         });
         try {
             for (int merchant = 0; !faults.isDone(); merchant++) {
@@ -83,6 +86,17 @@ class PaymentsApplicationTest {
 
         cluster.runJson(0, "job", "throttle", job, "--rate", "unlimited");
         waitUntil("the reshard commits", () -> getJobState(job).equals("committed"));
+    }
+
+    /** The faults can meet the cutovers, and `--wait` must outlast the step-down. */
+    private void reshardAtFullRate(String shards, String killedServer) {
+        CompletableFuture<?> reshard = CompletableFuture.runAsync(
+                () -> cluster.runJson(0, "reshard", "--range", "0%..100%", "--to", shards, "--wait"),
+                task -> new Thread(task).start());
+        cluster.killNode(killedServer);
+        cluster.runJson(0, "step-down");
+        LocalCluster.startCluster(cluster.getDirectory(), OPTIONS);
+        reshard.join();
     }
 
     private String getJobState(String job) {

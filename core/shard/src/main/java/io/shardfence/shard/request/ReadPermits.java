@@ -89,6 +89,7 @@ public final class ReadPermits {
     private boolean servesReads() {
         return !closed
                 && replica.isLeader()
+                && !state.doubtsOwnership()
                 && state.getScrub().getDisputesCount() == 0
                 && state.isCurrentRestoreToken(0)
                 && !state.servesLoadedRows(0);
