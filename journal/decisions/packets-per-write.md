@@ -35,4 +35,7 @@ a write every 17 ms and seldom an idle tick, and among 12 servers every witness 
 
 With both changes, a server sent 1,939 packets a second when the rows were on a quarter of the shards, and 2,210 when they were on all. Without them it had sent 1,988 and about 2,160, on slower machines, which batch more.
 So neither change has shown a gain outside its unit test.
-In that test, with delays of 1 to 8 ms, 200 commits send a witness 133 requests with the fixed delay, and fewer than 60 with the adaptive one. Both changes stay, because they only remove messages.
+In that test, with delays of 1 to 8 ms, 200 commits send a witness 133 requests with the fixed delay, and fewer than 60 with the adaptive one. The hedge stays.
+
+**The commit index no longer joins a heartbeat.** That change (in 6467c46d) did more than remove messages: followers learned of a commit later. With it, `VolumeMarkerTest` found that a power cut directly after
+`restore --volumes`, which one coordinator had missed, left the cluster without an answer. The path from the later commit index to that wait was not traced, and a cut one second later is a known limit. A change without a measured gain was not worth it.

@@ -58,3 +58,8 @@ The whole suite was not run there.
 the black-box check probed ports without reserving them. All now use the reservation of `Ports`, a UDP socket on a block's first port.
 
 `SeedsTest` ran 40 random seeds. About one seed in 100,000 fails, so those found little, and a commit's result did not repeat. The 40 seeds are now fixed.
+
+## The archive's stage starts late
+
+In two runs, at load averages of 180 and 260 on 32 cores, the black-box check failed on one request: its first `SET` of 1 MiB, or the `DEL` after it, ended `UNKNOWN` on nodes that had just started. Both runs shared the machine with other tests.
+At a load of 100 that `SET` takes 0.7 to 1.0 s of its 1.8, and 0.55 without router threads, whose priority is lower. The check is unchanged, and its stage now starts after the other long ones.

@@ -34,13 +34,14 @@ DEMANDS = {
     "cli": Demand(0.38, slots_per_job=1.5),
     "verification/simulator": Demand(0.19, slots_per_job=1),
     "verification/model": Demand(0.13),
-    "archive": Demand(),
     "client-artifact": Demand(),
     "lint": Demand(0.07, slots_per_job=1),
     "regressions": Demand(0.13, slots_per_job=1),
     "runtime/storage": Demand(0.07, slots_per_job=1),
     "core/coordinator": Demand(0.07, slots_per_job=1),
     "core/raft": Demand(0.07, slots_per_job=1),
+    # Last, because its cold nodes must meet timeouts of 2 s, which the first minutes' load can exceed.
+    "archive": Demand(),
 }
 
 

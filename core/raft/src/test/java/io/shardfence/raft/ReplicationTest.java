@@ -3,7 +3,6 @@ package io.shardfence.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.protocol.env.Lane;
-import io.shardfence.protocol.wire.RaftBatch;
 import io.shardfence.protocol.wire.RaftMessage;
 import io.shardfence.raft.log.LeadershipIds;
 import java.util.ArrayList;
@@ -32,34 +31,6 @@ class ReplicationTest {
 
         cluster.waitUntil(() -> proposal.applied);
         assertThat(appends).as("a slow disk causes no retransmission").hasSize(2);
-    }
-
-    @Test
-    void commitIndexOfAnOccasionalWriteSharesTheBatchOfAHeartbeat() {
-        int shard = 0;
-        TestCluster cluster = new TestCluster(1, 3, RaftOptions.DEFAULT);
-        cluster.bootstrapGroup(shard, List.of(1, 2, 3));
-        cluster.scheduler.runFor(2_000);
-        DigestMachine leader = cluster.findLeader(shard).getMachine(shard);
-        List<RaftBatch> emptyAppends = new ArrayList<>();
-        cluster.network.addFilter((sender, receiver, lane, envelope) -> {
-            if (envelope.getRaft().getMessagesList().stream()
-                    .anyMatch(message -> message.hasAppend()
-                            && message.getAppend().getPayloadsCount() == 0
-                            && !message.hasRetention())) {
-                emptyAppends.add(envelope.getRaft());
-            }
-            return true;
-        });
-
-        for (int count = 0; count < 10; count++) {
-            DigestMachine.Proposal proposal = leader.proposeCommand(16);
-            cluster.scheduler.runFor(130);
-            assertThat(proposal.applied).isTrue();
-            assertThat(cluster.nodes.values()).allMatch(node -> node.getMachine(shard).digest == leader.digest);
-        }
-
-        assertThat(emptyAppends).isNotEmpty().allMatch(RaftBatch::hasHeartbeat);
     }
 
     @Test

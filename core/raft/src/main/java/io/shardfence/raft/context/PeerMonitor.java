@@ -35,7 +35,6 @@ public final class PeerMonitor {
     private final Int2ObjectLinkedOpenHashMap<Peer> peers = new Int2ObjectLinkedOpenHashMap<>();
     private List<Integer> suspectedPeers = List.of();
     private boolean membersChanged;
-    private boolean isHeartbeatTick;
     private boolean ownDiskNearlyFull;
 
     PeerMonitor(HostContext host) {
@@ -162,13 +161,7 @@ public final class PeerMonitor {
         }
     }
 
-    /** Returns whether the latest tick has sent heartbeats. */
-    public boolean isHeartbeatTick() {
-        return isHeartbeatTick;
-    }
-
     public void onTick(boolean heartbeatDue) {
-        isHeartbeatTick = heartbeatDue;
         if (membersChanged) {
             updateMembers();
         }

@@ -2,7 +2,6 @@ package io.shardfence.raft.replication;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Groups;
-import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.RaftAppend;
 import io.shardfence.protocol.wire.RaftAppendReply;
 import io.shardfence.protocol.wire.RaftMessage;
@@ -50,9 +49,6 @@ final class Replicator {
 
     private boolean probeDue = true;
     private boolean commitDue;
-    /** Whether the next flush adds the commit index to the batch of this turn's heartbeat. */
-    private boolean commitJoinsHeartbeat;
-
     private boolean sentSinceTick;
     /** Whether the follower has enough recovery answers to count toward a quorum. */
     private boolean counts;
@@ -191,10 +187,7 @@ final class Replicator {
         }
         if (needsReply() || (isCommitUrgent() && !probing && hasUnsentIndexes())) {
             sendAppend(createAppend(Math.max(nextIndex - 1, log.getBaseIndex())));
-        } else if (commitJoinsHeartbeat && lacksOnlyCommitIndex()) {
-            sendAppend(createAppend(matchIndex).setMayDelayApply(false), Lane.CONTROL);
         }
-        commitJoinsHeartbeat = false;
     }
 
     /** Returns whether another tick is needed. */
@@ -208,12 +201,7 @@ final class Replicator {
         long roundTripMs = host.peers.getRoundTripMs(node);
         measureLag(nowMs, roundTripMs);
         boolean commitUnsent = hasUnsentIndexes();
-        if (lacksOnlyCommitIndex()) {
-            if (host.peers.isHeartbeatTick()) {
-                commitJoinsHeartbeat = true;
-                group.requestFlush();
-            }
-        } else if (commitUnsent && !sentSinceTick) {
+        if (commitUnsent && !sentSinceTick) {
             requestCommitIndex();
         }
         sentSinceTick = false;
@@ -320,7 +308,7 @@ final class Replicator {
         sendAppend(append);
     }
 
-    /** Coordinator followers apply at once. On shards the next append carries the commit index, or else a heartbeat or a tick. */
+    /** Coordinator followers apply at once. On shards the next append carries the commit index, or else a tick. */
     private boolean isCommitUrgent() {
         return commitDue || group.getId() == Groups.COORDINATOR;
     }
@@ -328,17 +316,6 @@ final class Replicator {
     private boolean hasUnsentIndexes() {
         return sentCommitIndex < group.getHardState().commitIndex
                 || !sentRetention.equals(group.getRetention().getNeeds());
-    }
-
-    /**
-     * Such a follower has no entry in flight for an append on another lane to overtake. So the commit index can share the packet
-     * of a heartbeat, which saves up to four packets a write. See journal/decisions/packets-per-write.md.
-     */
-    private boolean lacksOnlyCommitIndex() {
-        return !probing
-                && matchIndex == log.getLastIndex()
-                && sentCommitIndex < group.getHardState().commitIndex
-                && sentRetention.equals(group.getRetention().getNeeds());
     }
 
     private boolean needsReply() {
@@ -359,10 +336,6 @@ final class Replicator {
     }
 
     private void sendAppend(RaftAppend.Builder append) {
-        sendAppend(append, group.getAppendLane());
-    }
-
-    private void sendAppend(RaftAppend.Builder append, Lane lane) {
         if (isWithheld() && group.isLeader() && nextIndex <= group.getApplier().getAppliedIndex()) {
             append.setWithheldRowByteCount(group.getApplier().getRowByteCount());
         }
@@ -382,7 +355,7 @@ final class Replicator {
         sentSinceTick = true;
         probeDue = false;
         commitDue = false;
-        group.send(node, lane, message);
+        group.send(node, group.getAppendLane(), message);
     }
 
     private record InFlight(long lastIndex, int byteCount) {}
