@@ -143,7 +143,7 @@ With 700 MiB of rows, a full backup takes about 40% more CPU time than in 0.6.2,
 - [The final check](decisions/final-check-0.6.2.md) lists what it left out. An [independent check](decisions/independent-check-0.5.md) with GiB of rows last ran on f197680d, before 0.5.0.
 - The comparison of builds was measured for 0.6.2 only on `archive`. The window for catching up and the floor of a link's window were not timed alone.
 - The published rates of moves and backups predate the change that charges exports and backups for all their reads.
-- On 400 machines, no chunk had more than 7 MiB, and no power cut or schedule ran. Nothing compared 12 servers with 48.
+- On 400 machines, no chunk had more than 7 MiB, no power cut or schedule ran, and 26 of the 60 million restored rows were not compared. Nothing compared 12 servers with 48.
 - No run of this version on 1,000 machines, on AArch64, under a real cgroup limit, or under systemd with the new unit.
 - No test fails if the `snapshot` command [omits its check](decisions/test-change-review-0.7.md) of the shard's entries.
 - Seen once: the process of a paused server vanished during a [check of RESP](decisions/check-0.7-resp.md).
