@@ -3,7 +3,6 @@ package io.shardfence.cli.data;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.api.local.LocalClusterOptions;
 import io.shardfence.cli.fixture.HttpResult;
 import io.shardfence.cli.fixture.TestCluster;
@@ -14,7 +13,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -189,18 +187,16 @@ class HttpBackupTest {
                         .mapToObj(index -> "{\"key\":\"" + index + "\",\"value\":\"v\"}")
                         .toList());
         restartNodes();
-        String body = formatBody("'id':'orphan','file':'rows.jsonl','timeout_ms':1");
-        source.sendPost("server-1", "/v1/import", body).expectJson(503);
-        try (ShardfenceClient client =
-                ShardfenceClient.connect(source.getLocalCluster().getClusterFile(), Duration.ofMinutes(1))) {
-            TestCluster.waitUntil(
-                    "the first row is imported",
-                    () -> client.exists(new byte[] {'0'}).get());
-        }
         long pid = source.sendGet("server-1", "/v1/node")
                 .expectJson(200)
                 .get("pid")
                 .asLong();
+        String body = formatBody("'id':'orphan','file':'rows.jsonl','timeout_ms':1");
+        source.sendPost("server-1", "/v1/import", body).expectJson(503);
+        // The first row appears only at a commit of the job, which can be its last step.
+        TestCluster.waitUntil(
+                "the import's job has begun",
+                () -> source.getAdmin().getStatus().getActiveJobsCount() > 0);
         assertThat(ProcessHandle.of(pid).orElseThrow().children()).isEmpty();
 
         source.killNode("server-1");
