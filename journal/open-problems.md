@@ -135,7 +135,7 @@ With 700 MiB of rows, a full backup takes about 40% more CPU time than in 0.6.2,
 - The simulator takes a restore's loaded rows from the shards' state, not from acknowledgements. It changes no users, its merges have no rows, and its random campaigns lose no node for good.
 - No move of over 3 GiB on one machine, no move with TLS there, no server with 100 GiB, and no `compare-peers` with JSON rows was timed. Serving was timed only with 256-byte rows in memory.
 - No test fails if a read permit ignores a doubt of ownership. The simulator's operator resupplies a job's secrets, which would hide a leader that never fetches them.
-- No test kills the node of an HTTP import after its first row, or fails for a metric without its `# TYPE` line.
+- No test kills the node of an HTTP import's job after its first commit, or fails for a metric without its `# TYPE` line.
 - Grafana has not loaded the dashboard; only its queries ran. The costs of the latency counters and of the client jar's TLS were not measured.
 - The whole of `.ci/run` was not run on 2 cores.
 - No test bounds write p99 for link and disk together. The delivery of `--latency-budget` is tested only against fake shards.

@@ -3,6 +3,7 @@ package io.shardfence.cli.data;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.api.local.LocalClusterOptions;
 import io.shardfence.cli.fixture.HttpResult;
 import io.shardfence.cli.fixture.TestCluster;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -181,9 +183,31 @@ class HttpBackupTest {
 
     @Test
     void importRunsInItsNodeAndEndsWithIt() throws Exception {
+        // The first row appears only at a commit of the job, which can be its last step.
+        killNodeDuringImport(
+                1_000_000,
+                () -> TestCluster.waitUntil(
+                        "the import's job has begun",
+                        () -> source.getAdmin().getStatus().getActiveJobsCount() > 0));
+    }
+
+    /** The input is too small for a job, so its rows appear one by one. */
+    @Test
+    void importThatHasWrittenRowsEndsWithItsNode() throws Exception {
+        killNodeDuringImport(550_000, () -> {
+            try (ShardfenceClient client =
+                    ShardfenceClient.connect(source.getLocalCluster().getClusterFile(), Duration.ofMinutes(1))) {
+                TestCluster.waitUntil(
+                        "the first row is imported",
+                        () -> client.exists(new byte[] {'0'}).get());
+            }
+        });
+    }
+
+    private void killNodeDuringImport(int rowCount, Runnable awaitProgress) throws Exception {
         Files.write(
                 directory.resolve("rows.jsonl"),
-                IntStream.range(0, 1_000_000)
+                IntStream.range(0, rowCount)
                         .mapToObj(index -> "{\"key\":\"" + index + "\",\"value\":\"v\"}")
                         .toList());
         restartNodes();
@@ -193,10 +217,7 @@ class HttpBackupTest {
                 .asLong();
         String body = formatBody("'id':'orphan','file':'rows.jsonl','timeout_ms':1");
         source.sendPost("server-1", "/v1/import", body).expectJson(503);
-        // The first row appears only at a commit of the job, which can be its last step.
-        TestCluster.waitUntil(
-                "the import's job has begun",
-                () -> source.getAdmin().getStatus().getActiveJobsCount() > 0);
+        awaitProgress.run();
         assertThat(ProcessHandle.of(pid).orElseThrow().children()).isEmpty();
 
         source.killNode("server-1");
