@@ -1,4 +1,4 @@
-# Every setting of a workload, with its default. docs/reference/bench.md describes them.
+# Every setting of a workload, with its default. verification/bench/README.md describes them.
 cluster:
   coordinators: 3
   servers: 3

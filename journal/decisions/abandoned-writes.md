@@ -97,3 +97,33 @@ read still in flight saw.
 
 One run of `redis-benchmark` through three routers on ten keys, on a busy machine, gave 118,000 writes a second with a p99 of 31 to 35 ms, against
 140,000 and 10 to 11 ms in version 0.2.0. The storage engine changed in between too, so the share of the confirmations is not known.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/concepts/guarantees.md) has the outline.
+
+Suppose that a client sends `SET k old`, gives up after a timeout, and then sends `SET k new` on another connection. The first write is **abandoned**, but it may still be waiting in a paused process or in the network. If it ran
+now, it would undo the second.
+
+Shardfence prevents that: an abandoned write takes effect before any write of its key that begins afterwards, or never. That holds whichever router or Java client sends the
+later write, and however long an attempt is delayed in a paused leader or in the network between nodes. The cluster must be able to tell that the client has given up:
+
+| A write is abandoned when | This rests on |
+|---|---|
+| It ends with `UNKNOWN`, its Java client is closed, or its own future is cancelled or completed, as by `orTimeout`. A timed `get` and the cancellation of a dependent stage abandon nothing. | No clock |
+| Its router or Java client dies | No clock |
+| The close or half-close of its RESP connection reaches the router's machine, even if the router is paused or has not accepted the connection yet | No clock |
+| It is a transaction that watches the key, whose client gives up in any way after the reply to its [`WATCH`](../../docs/reference/data-api.md#safe-writes) | No clock, and nothing about the network |
+| Its client has been unreachable for 3 s, so that the router has ended the connection | The timers of the router's machine |
+| It closes its RESP connection behind more input than a paused or busy router has read, after a timeout of any length | A link that delivers within three round trips and 10 ms, [as below](../../docs/concepts/guarantees.md#closes-behind-a-backlog) |
+| 1.8 s have passed since the router started it, if the close was lost | The router's clock, and a client timeout above that |
+| Pauses of the router, or failing commands of its connection, have kept it waiting for 30 s. It then gets `UNAVAILABLE`. | The same. Lettuce keeps its connection after a timeout, which is 60 s by default. |
+
+The 30 s count from when the router reads a command, or from the start of its pause, and exclude waits for memory.
+
+**The Redis protocol leaves two gaps, which the Java client and [safe writes](../../docs/reference/data-api.md#safe-writes) do not have.** Use those where it matters.
+
+- No server can tell a request that the network delayed on its way **to** the router from a new one, even if the connection's close arrives with it. A plain write can then undo a later one, and
+  [no system can prevent that](../bugs/wire-1.md). With a stock client's default timeout, it takes an outage of about 2 s, a loss of packets that spares the keepalive probes, or a proxy. The same holds for a command that
+  still waits in a pipeline when the network loses the close, unless the network also lost a reply before that command started.
+- A client that times out without closing its connection gives no sign at all, so only a watch and the last two rows of the table cover it.

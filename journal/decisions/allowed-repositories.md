@@ -25,3 +25,24 @@ One parse of the cluster file for each probe, shard upload and restore slice, on
 ## Tests
 
 `AllowedRepositoriesTest`, and `RepositoryLocationTest`, which also runs the commands with a cluster file that lacks the list.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/operating/backup.md) has the outline.
+
+A list in the cluster file confines the servers and the HTTP routes to some locations, and to the locations below them:
+
+```yaml
+allowed_repositories: [/mnt/backups, 's3://archive/nightly', 's3://archive?endpoint=https://s3.example.net']
+```
+
+| Cluster file | Commands and servers | HTTP routes |
+|---|---|---|
+| Has the list | `backup` and `restore` exit 3 for another location. | `rejected` for another location |
+| Has credentials, and no list | Any location | Any location |
+| Has neither | Any location | `rejected`, because every local user can send a request |
+
+Each node checks its own cluster file, which it reads again for every access, so a change needs no restart. While that file is missing or invalid, the node uses no repository: its routes answer `rejected`, and other replicas upload.
+Directories are compared by their real paths, after symbolic links are resolved.
+An S3 entry without `?endpoint=` allows only the `AWS_ENDPOINT_URL` of the checking process, or AWS if it has none.
+The list does not confine commands that can use the caller's own access: `backup list`, `backup prune`, `verify` and `export`. Nor does it protect against a user who can write within an allowed directory.

@@ -88,3 +88,38 @@ it `verify` of these files takes 0.6 s instead of 0.8, but that of 10 million sm
 A restore first scans for rows, and a page of a scan ended after 4,096 chunks. With a limit of 262,144 chunks and 1,024 extents, `SCAN` of 100,000
 rows in 18 million chunks took 2.1 s instead of 5.7. Ending the check for an empty extent at the first row gave 1.5 to 2.0 s, as on a tenth of
 the chunks. A fragmented map still costs one quorum read for each run of chunks; prefetching those was not tried.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/operating/snapshots.md) has the outline.
+
+### `backup --output DIR`
+
+Takes the same [cut](../../docs/operating/backup.md#the-cut) under the same short hold, then downloads one uncompressed, unencrypted file for each shard, up to 64 at a time,
+and verifies them. [`restore DIR`](../../docs/operating/backup.md#restore) loads them. All rows pass through this one process. The servers read them under the [pacer](../../docs/internals/transfers.md).
+
+| Event | Result |
+|---|---|
+| A server is dead, or dies during the backup | The shard's download starts again on another replica. |
+| No cut is one instant for `--timeout` | Exit 75. Raise `--max-pause` if round trips or log syncs are slow. |
+| `DIR` already holds snapshots, or another backup is writing to it | Exit 2. Nothing changes. |
+| A shard has no quorum for `--timeout` | Exit 75. The hold is released and the files are deleted. |
+| SIGINT or SIGTERM | The hold is released and the files are deleted. |
+| Someone releases the hold, or a restore is unfinished | Exit 3. |
+
+### `verify DIR`
+
+Needs no cluster. It reads every snapshot in `DIR`, whatever its name, and ignores other files. It exits 3 and names
+the shards unless:
+
+- every checksum matches, and no file is truncated;
+- all files come from one history of one cluster, one stop and one map version, with no restore between them;
+- every shard has exactly one file, including shards that own nothing;
+- every position is claimed exactly once, and every row lies in a chunk that its shard claims.
+
+A cluster that was created again or rolled back accepts an earlier stop id. `verify` tells the two stops apart by the history id and the stop's time in each file, and refuses a set that mixes formats 1 and 2.
+Files of format 1, from 0.6.2 and earlier, have neither.
+
+A file names every stop that was in effect at its cut. Pass `--stop-id ID`, also to `restore DIR`, to require your own stop in each file and ignore the others.
+Without it, the files must share a stop, and no two may each name a stop that the other lacks, as two nights under one change freeze do. If two other tools'
+stops caused that, `--stop-id` accepts the set. The reported time is that of the oldest file: the set has every write acknowledged before it.

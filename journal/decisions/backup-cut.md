@@ -44,3 +44,16 @@ Each stream read the full status twice. Streams of one client now share their re
 not depend on the cluster. A read that is already in flight cannot be shared, because it must begin after the caller's cut.
 
 1,000 empty shards in parallel with a step-down, twice each: 0.3.0 took 53.6 and 54.3 s and streams failed; this version took 0.94 and 0.76 s.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/operating/backup.md) has the outline.
+
+The job places a hold. Each shard pauses its writes and logs a **cut**, at which its replicas pin their rows. Once all shards have cut, each
+confirms that no write has followed, and resumes. Then the hold is released. Neither step depends on the size of the data, and each sends one message to each server.
+
+A shard resumes by itself after `--max-pause` (200 ms), whatever has failed. If a write then precedes the confirmation, the attempt is discarded, and
+repeated after four times that pause, for up to `--timeout`. The pause must cover a log commit and two round trips. Without `--max-pause`, a job doubles the pause after every second discarded attempt, up to 1 s, and says so.
+
+If `backup` needs a longer pause, or exits 75 and names `--max-pause`, set that to four round trips, also in the nightly script: at a round trip of 240 ms, pass `--max-pause 1s` (`max_pause_ms` over HTTP).
+Writes can then wait that long. The maximum is 1 s. The round trips are those from the coordinator's leader to the shards' leaders. If that does not suffice, back up while no client writes: only a write discards an attempt.

@@ -91,3 +91,39 @@ after restarts and requires that cut's rows, and another releases the cut on eve
 A backup runs for hours and a request for 30 s, so the caller polls by repeating its id. The node runs the ordinary command in a child process. In the node's own JVM, a `verify`
 would put its allocations and threads beside the event loop. Credentials and the key come from the node's environment, so a request cannot choose an S3 endpoint, and files are
 confined to one configured directory, so an export cannot replace a node's files.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/operating/backup.md) has the outline.
+
+The first backup creates the repository, and says so. It belongs to one cluster id. Any cluster can restore from it, but one with another id, as from a new `init`, needs its own repository for backups.
+
+| `--repository` | Needs |
+|---|---|
+| A directory | The same path on every server and for the command, on a file system with hard links. A new one has mode 700, and its files inherit its mode. For several users, create it yourself with a shared group and mode 2770. |
+| `s3://bucket/prefix` | `AWS_ACCESS_KEY_ID`, `AWS_SECRET_ACCESS_KEY`, and perhaps `AWS_SESSION_TOKEN`, `AWS_REGION` (default `us-east-1`) and `AWS_ENDPOINT_URL`. The command passes them to the servers. Without the keys, each process uses the AWS SDK's default credentials: a web identity, a profile, or the role of its container or instance. Creating the repository needs `If-None-Match` on `PUT`. |
+
+Each request to S3 is repeated for a minute after a server error, throttling or a broken connection. Buckets with versioning or Object Lock work. There a deletion only hides an object,
+so add a lifecycle rule that expires noncurrent versions and expired delete markers, or `prune` frees no space. Add no rule that expires current objects or moves them to an archive class: later backups need them.
+
+HTTPS uses the JDK's trust store. For a private CA, add it to that store on the servers and for the command. Or create a store with
+`keytool -importcert -file ca.crt -keystore FILE -storepass changeit`, and put `-Djavax.net.ssl.trustStore=FILE -Djavax.net.ssl.trustStorePassword=changeit`
+into `SHARDFENCE_OPTS` for the command and `SHARDFENCE_NODE_OPTS` for the nodes. That store does not affect the cluster's own TLS.
+
+Every backup first asks each server what it sees at that location:
+
+| A server | Result |
+|---|---|
+| Sees another repository with backups | Exit 3, with the server's name. A mount is missing on that server or for the command. |
+| Sees no repository, or another without backups | Exit 3 if this is the repository's first backup. Otherwise a warning, and other replicas upload. |
+| Meets an error, or hangs on the location for `--timeout` | Exit 75 if this is the repository's first backup, and more than a tenth of the servers fail so. Otherwise a warning, and other replicas upload. The last tenth gets only 3 s more than the others. |
+| Sees a copy of this repository | As if it saw none. The command writes a marker file into `jobs/`, which a copy lacks. For a scheduled job one server writes it, and the job fails unless most servers find it beside the schedule's last backup. |
+| Is down or unreachable | A warning, and other replicas upload. |
+
+Without its mount, a directory looks like a location that was never used. So the cluster records which repository it has used at each location, for a backup or a restore.
+If the command finds none there, or another one, `backup` exits 3 and writes nothing. Pass `--new-repository` once if that is intended.
+The cluster records the 32 locations that it used last. It knows none from before an upgrade from 0.6.2, its recreation, or the loss of all coordinators' disks.
+
+Backups are compressed with Zstandard. To encrypt them with AES-256-GCM, create a key with `head -c 32 /dev/urandom`, and give every command
+`--key-file FILE` or `SHARDFENCE_KEY_FILE`, from the first backup on. **Without the key nothing can be restored.** In a cluster with credentials,
+the backup that creates a repository exits 2 unless it has a key or `--unencrypted`. The servers hold a derived key in memory while they work. To change the key, begin a new repository. [Formats](../../docs/reference/formats.md#backup-repository-version-1) describes the files.

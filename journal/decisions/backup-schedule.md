@@ -35,3 +35,30 @@ An abort of a deleted job cannot answer `not_found`, which promises that the job
 ## Not done
 
 Each backup places a hold for its cut, which aborts the open moves but keeps their copies. A pause of commits alone would be cheaper.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/operating/backup.md) has the outline.
+
+For a recovery point of minutes, let the cluster take its backups itself:
+
+```
+shardfence backup schedule --repository s3://archive/payments --every 5m --keep-within 2d --keep-daily 35
+shardfence backup schedule --off
+```
+
+The cluster begins each backup early enough that the newest published cut is at most `--every` old: a quarter of that time, plus twice the last backup's duration, before it would be. A failed backup is repeated after
+a tenth of that time, at most a minute. After its backups, the cluster runs `verify --new`, and with a [`--keep` option](../../docs/operating/backup.md#list-prune-and-verify) then `backup prune`, each for at most a tenth of the time.
+If a verification finds damage, nothing is pruned, and the next backup is full. The command takes the options of `backup`, except `--full`, and replaces any earlier schedule.
+
+A schedule has no secrets. Each server uses its own AWS credentials and, if the repository is encrypted, the key in its `SHARDFENCE_KEY_FILE`. So the command waits for the first cut, and exits 3 or 75 if that backup fails. The schedule stays set.
+
+During the hold of each cut, a reshard or a drain shows as `paused`.
+
+`status` shows the schedule, its newest cut and its failures. The [alerts](../../docs/operating/alerts.yaml) are `ShardfenceRecoveryPointMissed` and `ShardfenceBackupScheduleFailing`.
+A new [history](../../docs/concepts/histories.md) suspends the schedule, so that a clone never prunes its original's repository, and the loss of all coordinators' disks removes it. Set it again in both cases.
+
+Only the schedule's first backup is full: the cluster [merges the layers](../../docs/operating/backup.md#layers-and-merges) while later backups go on. No other backup runs during a full one, as after damage or with `backup --full`, so the recovery point is missed if that takes longer than `--every`.
+A scheduled backup does not check that the files of its base exist, and a scheduled prune checks only the backups that replace the deleted ones. The verifications find a missing file of the newest backup. A layer that a merge has replaced is no longer verified, so check an older backup with `verify --backup ID`.
+
+`jobs` and the audit log keep the last 2,048 records of the schedule, about ten for each backup, and all those of an aborted job. An `abort` of a job whose record is gone exits 3.

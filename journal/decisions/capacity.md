@@ -47,3 +47,35 @@ The wrong guess was that shards grow alike. At the start one shard reports befor
 never fill a disk, and be balanced and spread over its zones or name what blocks it. It does not check the 5%.
 
 Seed 426 overfilled a server that was down: its disk counted as unknown, and so as unlimited. A silent server now counts as it last reported, and seeds 1 to 2,000 then passed. After the last change to shedding, seeds 1 to 1,000 were run again.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/concepts/placement.md) has the outline.
+
+A server's **usable space** is its stored rows plus the free space, less the [reserve](../../docs/operating/disk-space.md). `node list` shows how
+much of it is full. Every decision also counts the data that is on its way to the server. Rows count after compression, at the ratio that their
+shard's live replicas report.
+
+| Full | Effect |
+|---|---|
+| Up to 85% | It takes chunks from the balancer, replicas for evenness, and new shards |
+| Up to 90% | It takes the chunks that make room for a replica elsewhere; up to 94% if a repair or a removal has no other way |
+| Above 90% | It sheds chunks to shards on other servers that their rules allow, also outside the daily windows, but not under a hold |
+| Up to 95% | It takes a job's rows, and the replicas of a lost or leaving server |
+
+A job that would exceed 95% is rejected at its start, and by `--dry-run`, with the numbers. A reshard needs room for all
+of its copies, because donors delete only after the commit. A drain needs room for the chunks of each rule on the shards of that rule. The check takes each of a donor's chunks to be of its mean size. A job that
+later runs out of room waits, and says so.
+
+Servers with disks of different sizes end equally full, within about 5% if the replicas and chunks allow it:
+
+1. Each server gets replicas in proportion to its disk.
+2. Where whole replicas are too coarse, the shards get different shares. None is less than about a fifth of the mean.
+3. Where no shares fit, as when unequal servers host the same shards, two servers exchange a replica. Both need room for it, so a cluster above about 65% with one shard for each server can stay less even.
+
+Zones, hosts and placement rules come first: a zone's only server holds every shard, however small its disk.
+
+A disk counts with its capacity while 80% of that is usable, and otherwise in proportion to what is usable. Its size is recorded anew when its capacity
+changes by 10%, when 10% more becomes usable, or when 20% less has been usable for 10 minutes in which nothing moved. Servers on one host with disks of equal
+capacity count with their mean, since they may share it. A reshard or drain must also fit on each file system that several servers share, which is
+recognized by its host, device number and capacity.

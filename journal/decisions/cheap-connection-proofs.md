@@ -80,3 +80,39 @@ So the merged transaction fixes proof-1, and the whole gain for shared keys came
 ## Cost
 
 The operations of a merged transaction share its failure, and a read among them is `UNAVAILABLE` if it needs a value that a failover has lost.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/internals/connection-proofs.md) has the outline.
+
+### Backlogs
+
+A client [abandons](../../docs/concepts/guarantees.md#abandoned-writes) its writes by closing its connection. TCP delivers that close only after all earlier bytes, so a pipeline or a value that fills the socket's receive buffer hides it.
+The router therefore lets a write take effect only if its client was proved to be connected after every other client's write of the key that precedes it.
+
+Usually each poll of the socket is that proof, because it would have shown the close. Once a poll reads 16 KiB, or the router stops reading, the connection has a **backlog**. Its writes are then sent with a condition: no other client has
+written the key since the last proof. If the shard cannot confirm that, which also happens after a failover or a move of the chunk, the write waits for a new proof.
+
+### The four proofs
+
+| Proof | Why it holds |
+|---|---|
+| Less than 16 KiB arrives in three round trips and 10 ms | A hidden close would have arrived. The writes are then unconditional again. |
+| The socket is empty at the end of ten such intervals, or of two if the last brought less than 128 KiB, and no input is outstanding that a stall or a backlog of 250 ms may have delayed. It never counts from a round trip of 80 ms. | TCP's slow start has ended by then. Only a link below about 300 Mbit/s could still hide a close, and that counts as the network's delay. |
+| More arrives than the receive buffer and 8 MiB | A closed socket holds at most its send buffer, which is 4 MiB by Linux's default. |
+| Output draws no reset in three round trips and 10 ms. It waits while the router reads a backlog, and for the first 8 MiB that arrive faster than 260 Mbit/s. | A closed socket answers output with a reset. A half-closed one does not, so its input goes first. To have output, the router withholds up to 64 bytes of the replies that precede an unanswered command. |
+
+No proof counts while TCP gets no acknowledgment for the router's output. The rates count only the time in which the router polls the socket, so its own stalls never make a backlog look slow.
+The router reads up to 32 MiB ahead, until a quarter of the [memory for connections](../../docs/reference/data-api.md#limits) is used.
+
+### What a write waits for
+
+While a write waits for its proof, later writes of its key wait behind it, for at most 36 round trips and 220 ms at first, and never more than 1.2 s. The operations that wait for one key run as one transaction, which needs one proof.
+A write that gets no proof within its timeout of 1.8 s fails.
+
+### Limits
+
+- The last proof needs a reply to withhold. A stream that has had none looks exactly like the backlog of a closed socket. After a router's stall of 250 ms, or from a round trip of about 30 ms, no other proof comes in time. The stream's conflicting
+  writes then fail as `UNAVAILABLE` for about two seconds, until the first of those errors provides output. From a round trip of about 300 ms, a proof outlasts the write's timeout. This is the known issue [marker-2](../bugs/marker-2.md).
+- A backlog that arrives more slowly than the table says in any one interval, or that a proxy holds, counts as delayed by the network. So does one of which less than 16 KiB has arrived, as after a new connection's first round trip.
+- A half-closed socket accepts output, so a half-close behind a backlog that falls below 260 Mbit/s counts only once it arrives. Until then the router receives exactly the packets of a live client, whose write must run.

@@ -104,3 +104,34 @@ Simulator seeds 1 to 7,000 pass, of which every second requests splits. Spin acc
 
 Two of 100,000 seeds (858606 and 869132 at 5c395862) read a row as absent. The read had kept its chunk's index while it waited for the store. Meanwhile the chunk moved away and all chunks split,
 so that index named a chunk that the shard still owned. The index is now computed again when the read ends. Two fault runs on real machines had passed with this fault.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/concepts/splits.md) has the outline.
+
+### When
+
+| Cause | Condition | Limit |
+|---|---|---|
+| Size | The mean chunk exceeds the split size, 96 MiB by default. It repeats until that is no longer so. | 16,777,216 chunks |
+| Load | For 15 s, with no balancer move in flight, a quarter of a [hot shard's](../../docs/concepts/placement.md#hot-and-large-chunks) operations lie in its hottest chunk but outside that chunk's busiest eighth. | 1,024 chunks for each active shard |
+
+One key or `{tag}` has one position, so no split divides its size or its load, and its load causes none.
+
+A split waits for a daily window, for the release of all holds, for the end of every reshard (a paused one too) and of a restore, and until
+both shards of each committed move have applied it. While a split for size waits, `status` names the reason and does not say that the cluster is balanced.
+
+### Effects
+
+| Part | Effect |
+|---|---|
+| Moves of the balancer and of drains | Undecided ones are aborted, and kept copies are dropped. Both continue with the halves. A drain's `chunks_total` grows. |
+| Rules, history, scan cursors | None: they name positions. |
+| Coordinators | Each renumbers the whole map in one step, during which it answers nothing. That time grows with the chunk count. |
+| Shards | Each learns the count from its next directive. One that is unavailable delays no split, and catches up later. |
+| Routers and Java clients | They keep their routes, and learn the count from a redirect, a route page or the topology. The cluster file keeps the initial count. |
+| Retried writes | The record of a write from before the split travels with either half. |
+| Snapshots and backups | All parts have the count of their stop, also if a shard has yet to apply the split. The next backup is still incremental. |
+| Chunk sizes | Each half is taken to have half of the bytes. Each shard's leader then reads its rows once, under the [pacer](../../docs/internals/transfers.md#the-pacer), and logs the real sizes. Like the scrub, that read goes on under a hold. |
+
+A program that stores chunk indexes must store the count with them. `ShardfenceClient.readOwnership` returns both, and the HTTP API names chunks by position.

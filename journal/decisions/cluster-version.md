@@ -55,3 +55,13 @@ of unknown fields, fails a scripted test.
 
 - No test fails when a contributor changes how an entry is applied and forgets the gate. That needs a run against the previous release's real build.
 - A release has no hook for a migration that runs after the activation. The first one that needs it must add it.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/operating/upgrades.md) has the outline.
+
+The leader waits for a new heartbeat of every node, checks the range in it, and logs the new version. The topology brings it to every node, and a
+directive to every shard's log, so all replicas of a group switch at one index. A node that learns the version first writes it to
+`identity.properties` and closes its connections with older releases. A copy between two shards waits while its recipient has a
+lower version than its donor. `upgrade.pml` is the [model](../../docs/internals/model.md), and [Contributing](../../docs/internals/contributing.md#changes-that-need-a-cluster-version)
+has the rule for changes.

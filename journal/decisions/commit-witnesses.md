@@ -69,3 +69,32 @@ One group on simulated time, with 0.1 to 0.5 ms for each message and 0.2 to 1 ms
 Five replicas answer sooner, but send twice the messages and store 67% more. The first run had a p99 of 21 ms beside a dead replica: when the leader's own sync completed the majority, nothing asked the witnesses before the next tick.
 
 On real processes, `guarantees/stalls_7.py` and `guarantees/disks_1.py` passed.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/internals/recovery.md) has the outline.
+
+In a cluster of five or more servers, each shard of three replicas has two **commit witnesses** on other servers. A witness stores only a term, the incarnations and one log position, and no entries or rows.
+It can tell a recovering replica how far the log had come. With witnesses, a shard resumes by itself after a power cut that one machine does not survive, and it reports a loss from two old disks.
+They are unrelated to [witness shards](../../docs/internals/rollback.md#witness-shards). Coordinators have none, but five coordinators survive the same power cut.
+
+| Step | Needs |
+|---|---|
+| An election, a commit or a read | A majority of the voters, and also either all voters or one witness |
+| Step 3 of a recovery | Both witnesses together count as the answer of one voter that is silent, or has not answered for 5 s. A revocation or a shutdown token needs the answer of one witness. |
+| The floor of a recovery | It must reach the position of every witness that has answered. A recovery waits 5 s for a silent witness, unless enough peers have already recovered. |
+
+The leader sends the witnesses a position only when a majority of the voters holds it durably. It does so every second, and at once when the last voter is down or 2 ms late. So while a replica is slow or down,
+a write takes one more round trip and sync, and a read one more round trip. These requests share the turn's `RaftBatch` and log sync.
+
+The leader chooses the witnesses, and logs them in the membership. That needs no coordinator and copies nothing, so no hold delays it. `GET /v1/shards` lists them as `commit_witnesses`.
+
+| Event | Result |
+|---|---|
+| A leader begins, or the topology changes | It takes the first two servers that reply, from up to eight that are ranked by zone, host and a hash of the replicas. It never takes two in a zone or host that has a replica and whose loss leaves two, also during a replica move. |
+| A witness is silent for 3 s, is being removed, or gets a replica of the shard | The next server replaces it. The change needs an old and a new witness, or all voters. `node remove` waits for it while the shard has a leader. |
+| Fewer than two servers reply | The shard has no witnesses until two do. |
+| A witness restarts | It counts again for the ballots and entries that follow its start, because its disk may be old. Without a position it answers no recovery. |
+| A witness starts from a [volume snapshot](../../docs/operating/snapshots.md#volume-snapshots) | It deletes its records. |
+| No log reaches a witness's position | The shard waits, and `status` names the entry. Put a current disk back, or give up those writes with `recover --trust-disks`. |
+| A replica is down, and both witnesses fail before the first is replaced, which takes 3 to 5 s | The shard stops until one of the three returns, or until `recover --trust-disks` or [`--lost-nodes`](../../docs/internals/recovery.md#lost-nodes). So does a partition that separates those three from the other two replicas. `node can-restart` refuses to cause that. |

@@ -85,3 +85,21 @@ arrived meanwhile. With 25 ms it passes.
 [A later entry](cost-of-explicit-history.md#slower-stops-beside-400-server-processes) has the figures of this change: three starts in 95 to 131 s, where 0.6.2 timed out three times
 after 190 s. Part of that gain is the change to `local up`, which 0.6.2 was not tried with; its logs show the overflowing queues and lost quorums in any case. The one change of leader
 during each start was not traced.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/internals/architecture.md) has the outline.
+
+To a slow leader every server looks cut off, so no reaction to silence may cost more as the silence spreads.
+
+| Work | Bound |
+|---|---|
+| Heartbeats and reports | They are handled in slices of 2 to 25 ms, between which Raft and commands run. A queued one is replaced by its successor. Reports that a stop can wait for have a queue of their own. |
+| Route discoveries | 40 a second, and 2 while heartbeats or reports are queued |
+| Topologies | Servers and clients get the deltas from their own version, or the whole topology if they lag by more than 32. Only the leader sends them unasked: 32 messages or 1 MiB in a turn. It repeats one after 1.5 s, and doubles that delay up to 12 s. |
+| Health probes | One for each server, 32 in a turn |
+| Repeated directives | 640 a second. Shards with copies go first. |
+| Repeated token redemptions | One log entry at a time for each |
+
+A coordinator must still read and decode every message: from each server, two heartbeats a second and one batch with the reports of up to 32 idle shards.
+[Scaling](../measurements/scaling.md#in-the-simulator) has the cost with 1,000 servers.

@@ -33,3 +33,24 @@ because such a server is rebuilt from its peers anyway.
 **Cost.** A directive grows by about 6 bytes once a restore has ended, and by its record during one. On three servers a recovery took 1.6 s with empty coordinators and 4.8 s in place, and the longest gap between a Redis client's writes was 0.37 s, without an error (one run each, on a busy machine).
 
 **Tests.** `coordinator_recovery.pml` (469 states, three races), `CoordinatorRecoveryTest`, `CoordinatorLossTest` (400 seeds of two losses each passed), and on real processes `RecoverCoordinatorsTest` and the case `lost-coordinators`. A cluster in which 0.6.2 had logged a rollback was upgraded and recovered once by hand, and its next backup was incremental.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/operating/coordinator-recovery.md) has the outline.
+
+1. The coordinators' leader asks every server for its topology, and takes the latest. It waits 5 s for silent servers, and until every shard has a leader. Nothing has changed so far.
+2. It logs a new [history](../../docs/concepts/histories.md). Each server follows once it has heard no leader of the old one for 3 s, also if it returns days later. Reads and writes pause meanwhile, on a small cluster for less than a second.
+3. Every shard logs a fence against the old coordinators, and only then reports its chunks and copies.
+4. A move that one of its shards has applied is completed. Any other is aborted: its recipient has served nothing, and its donor has every row.
+5. The leader logs the chunk map, and a stop with the hold `recovery`. That stop is the recovery's audit record.
+
+| State | After a recovery |
+|---|---|
+| Rows, the chunk map, servers, shards and replicas | Kept |
+| An unfinished restore | Kept, with its fence. Resume or discard it as usual. |
+| Holds | Replaced by the recovery's hold. `start --stop-id` of an earlier stop exits 3, and the markers of volume snapshots are deleted. |
+| Jobs and placement rules | Ended. A job that ran on the old disks is listed as `aborted`, even if the lost entries had committed it, so read the map. A reshard whose commit had reached only some shards stays partly moved. A draining shard is active again, and a server that was being removed stays. |
+| [Users](../../docs/operating/security.md#users), retired credential files and the backup schedule | As the servers have stored them. The command lists the users. The schedule is suspended until `backup schedule` sets it again. Empty coordinators ask the servers of their cluster file for the users, so an `admin` can run the command. |
+| Settings, the audit log, command outcomes, the [known repositories](../../docs/operating/backup.md#repositories) and the ownership history | As of the old disks, or those of a new cluster if the coordinators were empty. A command whose outcome is lost runs again if it is retried. |
+| Map and topology versions | Jump by a million or more, past any that a router may have seen |
+| Java clients | Fail with `HISTORY_CHANGED`, and must connect again. Redis clients notice only the pause. |

@@ -28,3 +28,19 @@ The comparison has its own cursor in `ScrubProgress`, so it survives elections a
 ## Not covered
 
 Only owned rows are compared. Staged copies, delete records and metadata rest on the checksums of their blocks and files. A voter that is rebuilt in place still discards its rows before any comparison.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/operating/scrub.md) has the outline.
+
+A new replica has whatever its source lacked, and its [files](../../docs/internals/transfers.md#whole-replicas) were not decoded on the way. So it must equal a second replica, one that it is no copy of, before it counts.
+Only those two read their rows, in steps of 1 GiB and on several cores. A weekly pass goes on afterwards where it was.
+
+| The replica replaces | Until it has been compared |
+|---|---|
+| A working one, for a removal, spread or evenness | It is no voter, and the old replica stays. The old one always takes part, so three replicas read their rows if it was the source. |
+| One that is down or has been unusable for 10 s, or its own state | It votes at once, because a repair must not wait. But it is no spare: `health` fails, and `status` names it. |
+
+Two replicas cannot show which is wrong. After a difference, or if no other replica is independent, the shard runs a pass as for `scrub start`, with its new members. A new member that differs from all voters is rebuilt.
+An undecided range therefore keeps the shard's working replicas from moving, and a new voter from counting. If a voter that stays is down, that pass compares the others, and a further one follows when it is back.
+A shard with one live replica has nothing to compare.

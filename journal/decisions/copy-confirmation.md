@@ -47,3 +47,18 @@ The model also shows that a missing row, a rebuild from that replica, and a flip
 
 Each batch of a scan takes one more entry in the donor's log, and two messages. The CPU time is in [row-checksums.md](row-checksums.md#cost).
 Delete records were at first not confirmed, which [could bring a deleted row back](../bugs/unconfirmed-delete-records.md).
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/internals/copies.md) has the outline.
+
+The donor deletes its rows after the commit, so a row that its exporting replica lacks would be lost. For each batch of a scan, the donor's leader therefore logs an entry that names two replicas. Both read the batch
+as of that entry, and check each [row's checksum](../../docs/operating/scrub.md#row-checksums). One builds the batch, the other only digests the stored checksums, and the batch is sent if the digests are equal.
+The leader prefers a confirmer that was not rebuilt from the exporter, or the reverse, and then the one that would finish first, so a slow replica does not set the pace. A shard with only one live replica sends its batches unconfirmed.
+
+The records of earlier deletes, which incremental backups need, are confirmed in the same way. If they differ, the move goes on without them, the donor logs an error, and the recipient's next backup is a full one.
+
+If the digests differ, the batch is discarded and the copy stops advancing. Nothing is deleted. The leader logs an error, `status` and the metric `copy_mismatches_total` count it, and the [scrub](../../docs/operating/scrub.md#findings)
+compares that range on all replicas and has the wrong one rebuilt. The copy then resumes at its cursor, unless the balancer has aborted its move meanwhile.
+
+A row that changes during the copy is instead compared with the checksum that its write left in the record of changed keys. That needs no other replica, so neither a freeze nor a stop waits for one.

@@ -27,3 +27,33 @@ derive from the stream.
 A commit for which a shard holds no receipt cannot happen while the protocol holds. The first draft threw an exception there. That
 would stop every shard on the server, again at each replay, so the shard logs an error and withholds its receipt instead: stops stay
 `retryable`.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/internals/copies.md) has the outline.
+
+| Stage | Carries | Path |
+|---|---|---|
+| Scan of a copy of 1 MiB or more | Table files of about 16 MiB after compression, or 1/512 of a smaller disk | Beside the log |
+| Scan of a smaller copy | Batches of up to 256 KiB, or 1/512 of a smaller disk | In the recipient's log |
+| Confirmation of a scan by table files | No rows | In the recipient's log |
+| Catching up | The present value of each key that changed | In the recipient's log |
+
+Each batch names the **cursor** at which it begins and the one that it reaches, and applies only at the recipient's exact cursor. The
+cursor is replicated, so a new leader on either side resumes. Files and batches have checksums. A damaged file is fetched
+or exported again, and a damaged batch restarts the copy.
+
+The cursor also names the donor's last change by its log index and the random id of the leadership that wrote it. A donor whose log lacks that entry, after a restore of
+volume snapshots or `recover --trust-disks`, restarts the copy. So does one that has had over 1,024 leaders since. The receipts of a commit must name the same entry.
+
+A server has a few files in progress, shared evenly among its recipients, and works on its oldest copies first. So moves commit one after another however many are open. Copies that have caught up take every second turn, so they never keep the others waiting.
+Under `--server-rate`, copies from 32 KiB travel as files, because each replica fetches those within its own server's limit. Only the donor's leader exports then, and the files in progress together take about a second at that rate.
+
+A copy that fills several files, such as a reshard's, exports several at once on all replicas of its donor. The leader divides the scan at positions that the [chunk sizes](../../docs/internals/copies.md#chunk-sizes) suggest, and sends the files in order.
+A job with a `--rate`, or a server with a `--server-rate`, exports one file of a copy at a time.
+
+A change of either leader discards the files in transfer. The next file has 64 KiB, and each accepted one doubles the size, so a slow copy advances between such changes.
+If that first file takes over a second at `--server-rate`, because one row is that large, it is sent at once. Later transfers wait until the rate has paid for it.
+
+Copies in the log cost time on the event loop. While a server applies users' writes, it starts batches only as fast as keeps the applying of moves within
+2% of that loop for each millisecond of the [latency budget](../../docs/concepts/balancer.md#latency-budget).

@@ -86,3 +86,32 @@ the server with the hottest key, and its interval sets the rate of the cluster.
 
 The constants are tuned on one machine. A controller that measures users' latency would need none; it was not built.
 [tail-latency.md](tail-latency.md) measures admission by itself on an idle machine.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/internals/copies.md) has the outline.
+
+### The record of changes
+
+While a chunk has a copy, the donor records which keys changed, once for each key. So catching up costs at most the size of the chunks, however long a hold lasted. The changes that are not yet sent are the copy's **backlog**.
+
+A reshard's copies begin to catch up when all of them have ended their scans. From then on every replica of the donor keeps the last 8,192 changed keys in memory, and the last 65,536 changes on disk, so that a new or restarted leader need not search all the records again.
+
+### Write credit
+
+A copy that is catching up has a **credit** of 512 KiB, plus three quarters of the keys and values that it has sent. Each write that adds to the backlog uses credit. Without credit a write waits, for at most a second before its client retries.
+So every backlog shrinks, and about 1 MiB at most is left for the freeze, or one transaction if that is larger. A write that is still waiting shortly before its client's timeout ends `UNAVAILABLE`, and names the throttle.
+
+| Case | Rule |
+|---|---|
+| A write changes no row | It uses no credit. |
+| Its key is already in the backlog | It uses credit only for the row's growth. If a batch has begun to read that key before the write is applied, it counts in full. Beyond a deficit of 256 KiB from that, such writes wait too. |
+| It is larger than the credit | One write at a time may exceed the credit. Half of the later credit repays it, so smaller writes go on. |
+| The recipient is unreachable, or refuses batches | Writes do not wait. |
+| The copy waits behind older ones, and so earns little | Its writes use up to 1 MiB that the other copies of its server have earned and not used, unless its job has a `--rate` or it is about to be frozen. So writes to moving chunks succeed while they stay below three quarters of the rate at which their server copies. |
+| The donor has a new leader | It derives the credit from the recipient's cursor. Writes to a copy with over 512 KiB of changes wait up to 500 ms for that answer. |
+
+### Inserts during a scan
+
+A scan reads the present rows, so inserts lengthen it. Once a copy has doubled during its scan, and by at least 1 MiB, its chunks may take only three quarters of the bytes that it sends.
+A scan that has sent nothing for 2 s plus twice its usual interval, or for 32 s, counts as queued and slows no write.

@@ -59,3 +59,43 @@ One run on one machine, with 21 servers, 21 shards and 200 MiB of JSON rows, wit
 
 - No recipient takes over a slow one's queued replicas, and the time of the last tenth was not measured.
 - Existing shards are not regrouped. A cluster that has 30 copysets a server keeps them.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/concepts/placement.md) has the outline.
+
+### Shards and copysets
+
+A replica travels as the store's own files, which costs far less than moving its chunks. So `init` creates ten shards for each server. A replica is then 3% of a
+server's rows, whole replicas are enough to even out the disks, and many servers share each repair.
+
+A **copyset** is a distinct set of servers that has all replicas of a shard. The chance that simultaneous failures lose any rows is proportional to the number of copysets, so groups of up to four
+shards get the same servers.
+
+| Shards for each server | Recipients of a repair | Peers of a server, among 400 | Copysets of a server |
+|---|---|---|---|
+| 1 | 3 | 2 to 6 | 1 to 4 |
+| 3 | 9 | 17 | 9 |
+| 10, the default | 30 | 19 | 10 |
+
+A moving replica follows the other shards of its copyset where that keeps the servers even. Above a mean of 12 copysets a server, it does so even if its new server
+gets 15% more than its share. Other replicas then move to even that out, so such a repair copies up to half as much again.
+
+The bound is on the mean. A server that was added later can be in up to 30 copysets. A cluster of at most 20 servers does not count copysets: there most shards of a server share a few peers, which saves packets.
+
+### Add servers
+
+```console
+$ shardfence node add --hosts-file new-hosts   # then start the new servers
+```
+
+The new servers are filled with whole replicas from all others, each copied once. Add them in one command, and equally many to each zone. No `shard add` is needed while at least five shards remain for each server.
+
+To give a running cluster ten shards for each server, add the missing ones in one command:
+
+```console
+$ shardfence shard add --count 3600   # 400 servers that have 400 shards
+```
+
+The balancer fills them by chunk moves, within its windows, limits and holds. In this example that moves 90% of the rows once. If you add servers too, start them first.
+Only the shards of one command share copysets, and only if they give each server more than ten replicas.

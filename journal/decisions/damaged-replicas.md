@@ -45,3 +45,35 @@ and rebuilt healthy replicas. A directory in place of the file does not provoke 
 
 The store only names its oldest running point read, and the Raft host times it with the clock that stands still in a pause. A timestamp in the store would call every `SIGSTOP` a hung disk.
 Pages are not timed, because one may legitimately skip deleted keys for seconds. The limit is that of a sync, 2 s, so the read that meets the hang first fails at the router's 1.8 s.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/operating/scrub.md) has the outline.
+
+```sh
+shardfence salvage --shard 3 --output shard-3.jsonl
+```
+
+It needs a majority of the coordinators, but no shard leader. If none of the shard's servers answers, the file is empty and all the shard's ranges are `lost`. It saves the chunks that the chunk map gives to the shard,
+also those of a committed move that the shard has not applied. It reads the replica that has applied most, and takes each damaged block's rows from another.
+A replica whose history was lost in a restore of volumes or through `recover --trust-disks` comes last.
+Run it before you restart those servers: a restarted replica may meet the damage before it has replayed its last writes.
+
+The first run places a hold named `salvage`. **The hold stays**, so that the files of all shards follow one map. `shardfence start --hold salvage` releases it.
+Coordinators that have [logged a rollback](../../docs/operating/coordinator-recovery.md) move nothing, so it places no hold on them.
+
+Exit 0 means that the file has every write that the shard acknowledged before the run. That is proved if all replicas answer and have replayed their logs, or if one
+has applied all that the logs of a majority hold. Otherwise the file has every readable row, and `salvage` exits 3:
+
+| It prints | With `--json` | Meaning |
+|---|---|---|
+| `lost` | `lost_ranges` | No replica that answers can read these positions. A range `A..B` excludes `B`. |
+| `older` | `older_ranges` | These rows are from a replica that stopped earlier or holds a lost history, and may lack the writes since. |
+| `warning` | `warnings` | Any row may lack its last writes, because replicas did not answer, have not replayed their logs, or hold two histories without a majority for either. If you can, start them and salvage again. During an unfinished restore, the rows that it has not loaded are missing. After a [rollback of the coordinators](../../docs/internals/rollback.md), or if the shard has a later map than theirs or owns chunks although they list it as forming, the file follows the shard's own chunks instead of the map. |
+
+To move the rows to a new cluster:
+
+1. Stop the applications' writes.
+2. Salvage **every** shard, also the healthy ones. All runs must print the same map version, as they do unless the hold is released in between.
+3. `import` each file into a new, **empty** cluster. Do not restore a backup into it: the files hold no deletes, so rows deleted since the backup would return.
+4. For each `lost` range, run `export --repository R --range A..B --output FILE`, and `import` that file without `--overwrite`. Only these ranges are as old as the backup.

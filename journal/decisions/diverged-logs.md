@@ -43,3 +43,42 @@ None of these was built; each failed on paper.
 One more commit in an election whose electors have restarted beside an absent member. 9 to 10 bytes for each id in an append. A rebuild, and the space of the old rows until the operator deletes `diverged/`. Nothing was timed.
 
 **Tests.** `DivergenceTest`, `RandomRestoreRun`, `VolumeRestoreTest`, `branches.pml`.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/internals/recovery.md) has the outline.
+
+### Diverged logs
+
+After a restore of [volume snapshots](../../docs/operating/snapshots.md#volume-snapshots), or after `recover --trust-disks`, a quorum can resume without a replica that has later entries. The quorum then writes other entries under
+the same terms and indexes, and the two logs have **diverged**. When the late replica returns, plain Raft could take its log for the better one.
+
+The rule is that the log which has answered a client since then wins, even if the other has the higher term or is longer. The late replica keeps its old rows in
+[`diverged/`](../../docs/reference/formats.md#data-directory-version-8), logs a warning, and is rebuilt. It does not vote meanwhile. These mechanisms enforce the rule:
+
+1. An entry stores its term as a **leadership id**: the term and 32 random bits. Two logs match only if these ids are equal, so a reused term is noticed.
+2. A leader that may be resuming without a later replica first writes a **branch** entry, and then an entry which says that the branch is committed. It serves only after the second has committed, so a quorum knows the
+   branch durably before any client gets an answer. Such an election takes one more commit.
+3. Votes, recovery answers and snapshots carry the newest 64 branches. A replica ignores a log that lacks a branch which it has committed, so a late replica wins no election and raises no floor.
+4. A follower whose committed entries the leader lacks acknowledges neither entries nor reads. A leader of the losing log therefore loses its quorum.
+5. Once the leader has committed a new entry without that follower, it tells the follower to take a snapshot.
+
+A leader writes a branch if one of its electors has, since it started, neither heard from every member nor committed a branch that it voted for. Any other leader needs none: either its term is above that of every disk,
+or its electors already refuse the absent member's log.
+
+If the late replica returns before any client was answered, its entries may stay. Until it is rebuilt, it is the group's one [wrong disk](../../docs/internals/recovery.md#limits).
+
+### When no rule decides
+
+A replica whose log cannot serve goes on waiting, and `status` gives the reason.
+
+| The waiting replica | `recover --trust-disks` |
+|---|---|
+| Has diverged from a peer that has committed entries since it started, and that has all branches committed here | Rebuilds it from that peer, also if the third voter is dead. Its rows stay in `diverged/`. |
+| Has diverged otherwise, and the other running voters are no quorum | Exits 3, because nothing shows which history is the later one. Start the missing voter, or empty the late node and run the command again. |
+| Is in a rebuild, and no peer's log reaches the start of its own. It then answers no recovery. | Rebuilds it from the best peer if all voters have answered. Otherwise exits 3. |
+| Has an empty disk, and its peers answer with two diverged logs | Run it after you have stopped the late node. |
+
+A log is **undecidable** for a replica if all of its 64 branches follow those that the replica has. That takes 64 restarts beside an absent member. The log may then continue the replica's own or have diverged from it.
+The replica does not vote for it, and its recovery waits unless the other answers suffice. It acknowledges nothing to such a leader until their entries match. If the leader has discarded those entries, the replica is rebuilt as a diverged one.
+A group that needs its vote waits, and `status` reports a diverged log.

@@ -21,3 +21,22 @@ Real processes on a busy machine, before the pacer was replaced: six servers and
 
 The four in bold miss the target. The likely causes, not verified: rows that are still in memory count uncompressed; chunks of 37 KiB lie on both sides of the size
 from which a copy is compressed; an assumed rate is a guess; and a job of a second is mostly its cutover.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/concepts/balancer.md) has the outline.
+
+`status` and `jobs` show the remaining bytes, the rate over the last 10 s, the finish time at that rate, and what the work waits for: a hold,
+a window, a slot, a silent shard, a throttle, disk space or hot rows. Work that has stalled has no rate and no finish time. A new coordinator leader measures the rate afresh. The balancer's
+remaining bytes are the shards' surplus over the mean, whatever the placement rules allow.
+
+| Phase in `moves` | Meaning | Holds a slot |
+|---|---|---|
+| `copying` | Sending or queued | Yes |
+| `scanned` | A reshard's copy has all scanned rows, and waits for a slot to catch up, or has no change to send | No |
+| `caught_up` | A reshard's copy is current. It can fall behind again | No |
+| `frozen`, `committed` | The cutover | A frozen single chunk does |
+
+`--dry-run` divides the bytes of the job's busiest server by the rate that the busiest server reached in the latest period of similar moves: those
+limited by a donor, by a recipient, or by the number of tiny chunks. It then applies `--rate` to the rows' bytes, and `--server-rate` to their compressed size. Until there is a
+measurement it assumes 100 MiB/s, and says so. It cannot foresee other jobs, hot rows or the effect of another latency budget.

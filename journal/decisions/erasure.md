@@ -42,3 +42,20 @@ Another: the test of the snapshot's case first found the value gone. RocksDB's c
 
 Deleting a file does not overwrite its blocks; that needs an encrypted volume. `diverged/`, `damaged-TIME/` and `saved-rows/` may hold the only copy of a row, so no timer deletes them, and `health` lists them.
 No command forces or confirms an erasure.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/operating/disk-space.md) has the outline.
+
+No read returns a deleted or overwritten value, but the servers' files keep it for a while.
+
+| Where | It is gone after | Longer if |
+|---|---|---|
+| The Raft log | 2 hours | A server that shares a shard with this one is down, so that the log is kept for it; or less than half of the reserve is free |
+| Table files | 8 days; 29 if a reader's snapshot needed the value during a compaction | A long reader still needs it. On a [new replica](../../docs/internals/transfers.md#whole-replicas) the time counts from its arrival. |
+| A replica that has moved away | Seconds, as above | It had at most 128 keys, which are deleted one by one, as in the row above |
+| A removed server | Seconds after its last replica has left. Keep it running for a minute after `node remove --wait`. | It is down; then wipe its data directory. |
+| `damaged/` and `discarded/` | The node has [replaced its stores](../../docs/operating/scrub.md#damage-that-all-replicas-share), and rebuilt its replicas. | |
+| `diverged/`, `damaged-TIME/` and `saved-rows/` | You delete them. `health` lists them. | |
+
+The times count while the server runs. Backups keep a value until they are pruned. These bounds are not for keys: a deleted key stays in a record for [16 to 512 backups](../../docs/operating/backup.md#the-upload). Deleting a file does not overwrite its blocks, so use an encrypted volume where that matters.

@@ -71,3 +71,79 @@ A pending write ends as `UNKNOWN`, because programs rely on every other failure 
 
 `verification.pml` and `bootstrap.pml` have 14 races. `LaterNodeTest`, `RestoredSoleCoordinatorTest`, `BootstrapTest`, `FirstStartTest` and `LostFounderTest` are simulated, and `SecondBootstrapTest` uses real processes.
 The models leave out Raft: a shard "recovers" once its replicas admit each other. The permit is still argued, and not model-checked.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/concepts/histories.md) has the outline.
+
+### The history id
+
+A history has a random 64-bit id. `status` shows it as 16 hexadecimal digits, and `GET /v1/node` shows that of one node, even without a quorum.
+A node stores it in `identity.properties`. A cluster from release 0.6.2 or earlier keeps its creation id as its history id. That is 1 if release 0.5.0 or an earlier one created it.
+
+| Node | Behaviour |
+|---|---|
+| Empty | It has no history, and talks to all. A server joins the first history that sends it a topology, or in which it meets a verified node. A coordinator joins that of its leader. |
+| Of another history | It exchanges only the handshake, and both sides log `refused node N`. Neither exits or deletes anything, so a clone on a test network cannot stop an original whose coordinators have a leader. |
+| Of the parent of a new history | An operator's command moves it to the **child** history while it runs. Its connections close, and it must be verified again. |
+
+To use the machine of a refused node again, stop the node, move its data directory away, and start it.
+
+### How a shard forms
+
+A shard of a new cluster or of `shard add` is **forming** until each of its replicas has a durable first entry and has [recovered](../../docs/internals/recovery.md#recovery-from-an-old-or-empty-disk). Until then it serves nothing.
+So an active shard has a spare replica from its first write on.
+
+If one of its first servers, a **founder**, is lost before that, `status` names it. Once that server is being removed, or has been silent for the repair timeout, the coordinator leader permits a
+quorum of the others to elect a leader. That loses nothing, because the shard has no data. Another server then replaces the founder, and the shard becomes active under its own id.
+Without a spare server, or without a quorum of founders, the shard waits until the founder starts. An empty data directory will do.
+
+### Verification
+
+A node cannot tell from its own disk whether its history was replaced while it was down, so it asks. A process is unverified at each start, and becomes verified in one of three ways:
+
+| Evidence | When it applies |
+|---|---|
+| A verified peer answers that its topology has this node | A restart of some nodes. It takes one round trip, and needs no coordinator. |
+| The node leads the coordinators, and a majority of the [witness shards](../../docs/internals/rollback.md#witness-shards) has accepted its directives | A new cluster, or a **cold start**, in which every node has stopped. After a [logged rollback](../../docs/internals/rollback.md#a-coordinator-that-has-lost-entries), their reports suffice. |
+| An operator's command begins a history on it | [`restore --volumes`](../../docs/operating/snapshots.md#restore-them), or [`recover --coordinators`](../../docs/operating/coordinator-recovery.md) |
+
+An unverified server takes part in Raft, so its shards recover and elect leaders. It refuses reads, writes and shard queries, except those of `salvage`, and clients get `UNAVAILABLE` at their timeout.
+`status` lists a shard whose leader is unverified as unavailable. Unverified coordinators answer `status` and take commands, because those are the way to repair a cluster.
+
+**After a cold start nothing is served until the coordinators and most witness shards have a quorum.** While any verified node runs, that does not matter.
+
+### Nodes from after the snapshots
+
+A node that joined the cluster after its [volume snapshots](../../docs/operating/snapshots.md#volume-snapshots) were taken has no snapshot. After a restore, such a **later node** holds rows that were discarded, and must not serve them.
+
+**After `restore --volumes`,** the later node is of another history, and is refused. If it was never stopped, it is still verified. It becomes unverified when it meets a verified node of the new history and has heard no coordinator leader of its own for 3 s,
+and stays so until it hears one. While later servers are cut off from the restored nodes, they serve each shard of which they have a quorum. So stop them before a restore.
+
+**If the volumes were copied and put back without any command,** there is no new history, and the following rules protect the cluster instead.
+
+No restored topology has the later node, so nothing verifies it. If `node add` assigns its id to a new node, the two differ in their **join id**, which names the leadership that added each.
+A node cannot simply refuse every peer that its topology lacks, because it may have been down during a real addition. It takes Raft messages, directives and topologies from an unknown peer only if one of these holds:
+
+| The unknown peer | Why it is no later node |
+|---|---|
+| Is verified | A topology in use has it. |
+| Is a member in the log of a local replica | A restored log names no later node. |
+| Is **introduced**: a node of the receiver's topology answers that its own has that id and join id | Nor does a restored topology. Only an unverified node asks, because at a cold start no peer is verified yet. |
+
+When a restored coordinator hears a later one, the leader logs that node's id and join id. That coordinator is then **discarded**: its Raft messages are dropped even if it is verified or introduced.
+That ends if the coordinators log a rollback, or get their former disks back.
+
+### Limits
+
+These apply only to a restore without a new history.
+
+| Case | Result |
+|---|---|
+| A later node was never stopped | It is still verified, so restored nodes admit it. |
+| A node that the snapshots include was not restored | It verifies the later nodes, which then serve the discarded rows beside the restored ones. The restored coordinators log a rollback, unless later ones take over first. So empty a server that was dead during the snapshots. |
+| The later nodes alone hold a quorum of the coordinators and of most witness shards | They are a second complete cluster, and verify themselves. |
+| The cluster file of a restored sole coordinator names later coordinators | It [counts them as voters](../../docs/internals/recovery.md#a-coordinator-that-was-the-only-voter). Restore the file too. |
+| Release 0.6.0 or an earlier one added the later node, and its id was assigned again | It has no join id, and is taken for the member. |
+
+A bootstrap cannot see a server that its cluster file lacks. If every node of the file is empty, it creates a new cluster.

@@ -79,3 +79,46 @@ to tell it when they lead, and then moves its operations. The first version poll
 The two changes were not measured apart, and the table is from the polling version. On real processes of a busy machine, the same sequence gave 8 `UNKNOWN` before, and now no error and at most 0.75 s.
 
 The costs are half as many heartbeats again, and an election after every pause above 700 ms. That election takes milliseconds, so it is cheaper than waiting.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/internals/consensus.md) has the outline.
+
+### Failure detection and elections
+
+Groups have no heartbeats of their own. Two processes that share any group exchange one stream of heartbeats, and all their groups use the result.
+
+| | Coordinators | Servers |
+|---|---|---|
+| Heartbeat interval | 50 ms | 100 ms |
+| Failure timeout, at least | 350 ms | 700 ms |
+
+Three round trips are added to the timeout. Coordinators also raise it to 1.5 times the longest recent gap between the peer's messages, ignoring
+gaps above twice the base timeout plus three round trips. Servers do not, so that a silent server delays writes by less than 1 s. For the same reason, a client
+that has not heard a leader for 200 ms asks the other replicas to tell it when they lead. All timeouts use a clock that stands still while the process
+itself is paused, so a process that resumes does not suspect its peers.
+
+An election begins with a **pre-vote**, which changes no term. A replica that follows a live leader refuses pre-votes, so one bad link cannot depose a leader.
+When the leader's connection closes, the followers start their pre-votes at once, 20 ms plus two round trips apart. When the leader is only silent, they do so after the
+failure timeout. A follower that restarted in the last 30 s goes last. A follower that notices the loss later than its peer answers the pre-vote again that it has just refused.
+
+Once a second, the follower of an idle group sends its term and commit index to its leader. That repairs a lost resignation or commit notice.
+
+### Why leadership moves
+
+To **hand over**, a leader refuses new proposals, applies those in flight, and tells the most advanced voter to campaign. It resumes if that takes longer than
+500 ms plus four round trips. To **resign**, it tells its followers, which elect a successor.
+
+| Cause | The leader |
+|---|---|
+| An operator runs `step-down` | Hands over. |
+| The preferred leader has been alive for 3 s and is caught up | Hands over to it, but not within 30 s of that replica's restart. |
+| It suspects a majority for one more failure timeout | Resigns. |
+| Its sync takes 2 s while a follower's does not, or its read of a row takes 2 s | Hands over, and declines leadership until its disk answers. Its waiting reads go to the new leader. |
+| A read of its log takes 4 s | Resigns. |
+| For 4 of 7 seconds, all its links, or its syncs, take at least 30 ms and three times as long as its peers' | Hands over, typically 5 to 10 s after the delay or loss begins. `status` names the node under `Slow:`, and it may lead again 30 s after it has recovered, or up to 8 minutes after repeated relapses. A server in a distant region counts as slow too. |
+| Its disk is nearly full | Hands over to a voter with free space, if there is one. It still campaigns, and hands over again if it wins. |
+| It has no state, has not applied an entry for 1 s, or begins with a large backlog | Hands over to a voter that has applied more. |
+| As a donor, it has had no answer for over 4 s from a recipient's leader that its own followers still hear | Hands over, so that the copy uses another link. Its successor ignores the preferred leader for 60 s. |
+
+A leader withholds entries from a follower that is [out of space](../../docs/operating/disk-space.md), unless its quorum needs that follower.

@@ -61,3 +61,28 @@ Never slowing writes beside healthy voters let a rebuild start over for ever: ev
 
 - **A retired shard keeps its empty replicas.** A router starts from the map of version 0 and follows hints, so without them it would need a coordinator for every chunk that the shard ever owned.
 - **A drain follows its rule.** The operator may have pinned the range to isolate it. `status` now names a rule that overloads its shards.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/concepts/placement.md) has the outline.
+
+The coordinator spreads a shard's replicas over zones first and hosts second, and then evens out replicas and leaders. A server receives at most four replicas
+at a time. `status` and `health` name a zone or host that holds a shard's majority, unless the cluster has only one.
+
+| A replica moves | When | Under a hold |
+|---|---|---|
+| For repair | For `repair_timeout_ms` its server has been silent, has heard no coordinator, has had a link with none of its peers while two of those work, or has had a hung or completely full disk. Or its store is damaged. Or the shard's leader has had no link with this one replica for that time, and at least 10 s; 8 shards at a time are repaired for that reason. The same goes for one end of a cut link between two followers, and for the leader itself if it cannot reach the successor either. | Goes on |
+| For a removal | Its server is [being removed](../../docs/concepts/placement.md#remove-a-server) | Pauses, unless that server is dead |
+| For spread or evenness | A zone, host or server was added or has returned | Pauses |
+
+A replica that replaces a working one is first [compared with it](../../docs/operating/scrub.md#new-replicas), for which two or three replicas read the shard once.
+
+A paused replica is not made a voter, unless another member of its shard is lost and its repair needs that. A paused rebuild keeps what it has received, apart from the files in transfer, until its source has taken too many writes to keep the snapshot. A rebuild that is slower than its shard's writes slows them
+while a voter is missing. Beside healthy voters it does so only from its third attempt, which then ends.
+
+The coordinator plans the final placement first, on a background thread, and chunks move only toward that. A shard that will grow is copied before it grows, and one that will shrink
+afterwards, unless the move repairs or spreads it. Optional moves, and the balancer with them, wait until a new server has run for 3 s and a silent one has returned or been given up, for at most 90 s.
+
+`shard add` uses only live servers outside maintenance, and avoids those above 85% if it can. A new shard forms once all of its servers have started its
+group, and until then its replicas cannot be moved. A retired shard keeps its empty replicas, which redirect stale routes, also while no coordinator runs. They count against no server, and
+`health` reports such a shard only if it has no quorum.

@@ -49,3 +49,28 @@ compaction that needs it.
 | `scrub start` on 1,644 MiB | 10 to 14 s |
 
 No server exited, and no read returned a wrong row. One cost remains: a follower whose snapshot cannot fit keeps trying, and fetches what fits each time.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/operating/disk-space.md) has the outline.
+
+Plan for rows that fill at most 80% of a server's disk, after compression. The rest holds old versions, the Raft log and a **reserve**: 1 GiB, plus
+1% of the table files, plus up to 2 GiB for compaction, and at most 5% of the disk. A reshard needs room for its new copy until it commits.
+
+| Free space | What happens |
+|---|---|
+| Below 2.5 reserves | Copies to this server wait, and `status` says for which shard. Compaction is no longer paced. |
+| Below one reserve, until 1.5 are free | The disk is **nearly full**. Its replicas are not [usable](../../docs/operating/monitoring.md#usable-replicas), and hand over leadership to those with space. All levels are compacted. |
+| Below half of a reserve, until it is no longer nearly full | Leaders send it no more entries, as long as their quorum does not need it. |
+| None, because another program took it | The node stays up, acknowledges nothing, and goes on when space returns. A node that cannot start on it deletes its `startup-reserve` file, and then waits until a few MiB are free. It counts as down meanwhile. |
+
+A shard refuses `SET` with `OVERLOADED` only if it has no quorum without a nearly full disk. So one full server costs a spare replica, and no write.
+Reads, `DEL`, aborts and moves away go on, and the space comes back by itself. A donor needs no space, because it builds its table files in memory.
+
+The coordinator also [moves data away](../../docs/concepts/placement.md#disks) from a disk that fills, if other servers have space.
+
+A server that got no entries catches up when it has space again. If its own rows filled the disk, delete rows or move chunks away: once a shard is smaller than
+that server's replica, by a tenth or by 2.5 reserves, the replica is discarded and rebuilt from a snapshot. The same happens when the leader no longer has the
+[log](../../docs/internals/consensus.md#log-retention) that it lacks. A snapshot that does not fit waits, and `status` says so. It is fetched again when it would fit, or after 10 minutes and then at doubling intervals.
+
+The [journal](full-disks.md) has measurements on small file systems.

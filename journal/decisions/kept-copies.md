@@ -17,3 +17,18 @@ The budget, an hour and 4 GiB for each recipient, is a judgement and not a measu
 
 **A wrong guess.** The simulator's last check, that a stopped cluster holds no copy, was expected to pass, because it stops a balanced cluster. Seed 65
 had a move open at that stop. The check is unchanged; the run now finishes such copies first.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/concepts/balancer.md) has the outline.
+
+A nightly stop should not waste the copying that was in progress. A stop or a `job pause` aborts the undecided moves, but their staged rows stay. `start` or `job resume` continues those copies before it
+begins others. A kept copy is in no backup, and freezes nothing.
+
+| A copy of the balancer or of a drain is dropped | When |
+|---|---|
+| By age | It has had no move for an hour |
+| By size | Older kept copies and this one exceed 4 GiB on its recipient |
+| As obsolete | A reshard covers its chunk, one of its shards begins to drain, its job is aborted, or a restore or a large import begins |
+
+A reshard keeps its copies until it ends.

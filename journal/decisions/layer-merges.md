@@ -58,3 +58,24 @@ A repository without a backup for 8 days no longer counts, so that deleted keys 
 - Merges have run with few shards. Each item reads all input layers' chunk lists.
 - A kept backup from between a merge's start and its first use also keeps the merged files, because they share a directory.
 - The servers' verification follows `--server-rate` and the threads' priority, and not the latency budget, which controls only the disk and the transfers.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/operating/backup.md) has the outline.
+
+What one backup uploads is a **layer**. A backup consists of its own layer and those of its base, and a restore reads them all. A **merge** combines the newest layers into one, inside the repository.
+It reads nothing from the servers' disks, and changes no existing backup. The first backup after it uses the merged layer, and a prune frees the replaced ones once no kept backup needs them.
+
+```
+shardfence backup merge --repository R          # merges what is due; a schedule does this by itself
+shardfence backup merge --repository R --all    # merges all layers, so that deleted rows leave the next backup
+```
+
+| Due | Layers merged |
+|---|---|
+| From the eighth on, a layer is no larger than all newer ones together | It and all newer ones. A backup so has at most 7 layers, plus one for each doubling of their size. |
+| The oldest layer is 30 days older than the newest | All |
+
+A merge of the oldest layer reads and writes as much as a full backup, and the repository needs that space until the earlier backups are pruned. Meanwhile a second merge takes the new layers.
+`backup list --json` shows each backup's `layer_count`. Without merges, as in the nightly script, every 32nd backup is full. Any backup is full if its base has 256 layers.
+The reads of merges and verifications count towards each server's [`--server-rate`](../../docs/concepts/balancer.md), and use two threads of low priority for each kind.

@@ -130,3 +130,22 @@ It counts old versions and compressed bytes, and rounds to blocks. It decides on
 - The pacer's default of 64 MiB/s also limited flushes, and so a load to 70 MiB/s. The rate now has a floor of three times the write rate.
 - A benchmark's resident memory was 490 MiB with a budget of 256. It was the JIT compiler working on `String.format`: 147 MiB with C1 alone.
 - `keyMayExist` returns its buffer also when a lookup is incomplete, so an empty value from it is read again on a reader thread.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/internals/storage.md) has the outline.
+
+Each node keeps the state of all its replicas in one leveled RocksDB database, in `state/`. The Raft log is its write-ahead log: applied
+entries reach the database in atomic batches that include the applied indexes, and a restart replays what was not flushed.
+[Disk space](../../docs/operating/disk-space.md) covers the reserve and full disks, and [Formats](../../docs/reference/formats.md) the files.
+
+- No event loop waits for the disk to read or write a row. A read that misses memory completes on another thread.
+- Blocks of 16 KiB are compressed: with ZSTD in the last level, and LZ4 above it.
+- Table files are read and written with direct I/O, which the file system must support (tmpfs only from Linux 6.6). The page cache holds no rows.
+- Table files have up to 24 MiB, and their count follows the bytes. Ingested files are not rewritten while moves run. A minute after the last
+  move, small ones are merged if the last level has over three times as many files as its bytes would fill, until it has 1.5 times as many.
+- Compaction runs at a low CPU priority. While users write, it runs only as fast as their writes need. If it falls behind, it gets the normal priority, which needs
+  root or `LimitNICE` as in the systemd unit, and writes slow down to its pace. They are refused only if it cannot follow about 1 MiB a second.
+- The space of moved and deleted rows [comes back by itself](../../docs/operating/disk-space.md#when-space-comes-back).
+- A damaged table file is reported with its key range, and the replica is [rebuilt](../../docs/operating/scrub.md). So is one that the disk cannot read.
+- Damage in the store's memory [ends the process](../../docs/operating/scrub.md#row-checksums), before it reaches a file.

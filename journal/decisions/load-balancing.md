@@ -29,3 +29,21 @@ A chunk's index is its position divided by a constant. That index is in the map,
 
 Doubling is the smaller change. It needs a moment without copies, as after a stop with cleanup. Each directive, route and hint must carry the chunk count, and a shard must split its samples and map each write record to both halves. A backup must record the count of its cut.
 That touches the shard's stored format and three models, so it was not begun. No split helps a single hot key.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/concepts/placement.md) has the outline.
+
+`shardfence chunks` lists the chunks with the most reads and writes in the last second, from a sample of one in 13, and the largest chunks.
+`locate KEY` tells whether a key is in one of them.
+
+A shard is **hot** if for 15 s it has had more than 1,750 operations a second and 1.75 times those of the mean shard. Unless a hold is in place:
+
+1. Leadership moves. A hot shard counts as several, so its server hands over the other shards that it leads.
+2. If a shard has several hot chunks, all but the hottest move to shards with less busy leaders, within the daily windows. Each move must relieve the busier server by a tenth.
+   For the next 10 minutes the balancer evens out bytes with other chunks.
+3. If the load lies on several keys of one chunk, the chunks are [split](../../docs/concepts/splits.md), and step 2 separates the halves.
+
+One shard serves all operations on one key or `{tag}`.
+
+Load is not evened out more finely than that. With hashed keys it follows the bytes, so a server with a larger disk also applies more writes.

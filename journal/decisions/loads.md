@@ -67,3 +67,40 @@ The trial's 3.7 CPU-s/GiB was a wrong guide. Of the restore's 116 CPU-s, the bui
 Its profile is flat: 41% Java code, 16% decompression, and 9% in the store's compressor. The nodes' inlining limits left XXH64 with several calls for each 8 bytes. Forcing those inline took the read from about 2.4 to 2.0 CPU-s/GiB, in noisy runs.
 Not tried: decoding blocks without a `Row` object each, passing rows to the table writer in batches, and a profile of the import's command, which costs as much as its servers.
 The estimate of the size was 6% below the table file of JSON rows with 14 bytes for each row, so it now counts 20.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/internals/loads.md) has the outline.
+
+### The job
+
+While the job is active, every [directive](../../docs/internals/architecture.md#a-move) names the load, and each shard loads the chunks that it owns. A shard keeps its progress in its own log, so no failover repeats finished work.
+The coordinators add up the shards' reports. Once every shard has loaded exactly the chunks that the map gives it, they log the commit. For a restore the same entry lifts the fence. An abort after that entry is `too_late`.
+
+One load runs at a time. Its begin aborts every undecided move and restarts every copy, and no chunk moves or splits until its end, because a copy would miss the loaded rows. Replica repairs go on. Holds do not pause a load.
+An import runs within the [latency budget](../../docs/internals/transfers.md#the-pacer). A restore has no users, and so no budget.
+
+### Segments
+
+A shard's leader divides its chunks into **segments** of about 16 table files, and has up to three in progress.
+
+1. The leader logs the begin of a segment, and divides its positions into pieces of about 20 MiB on the disk.
+2. The shard's replicas take turns to build the file of a piece. The builder merges the source's layers, checks each [row's checksum](../../docs/operating/scrub.md#row-checksums) in the form in which it is stored, and then
+   [verifies the file](../../docs/internals/transfers.md#the-path-of-a-byte) as an export is verified. If no replica can read the source, any other server builds the file.
+3. The files are fetched, logged, confirmed and prepared as those of a copy are, with the same rules for gaps and absent members.
+4. The leader logs the commit of the segment. A replica that has missed one of its files is then rebuilt.
+
+A server's leaders have 8 to 10 files in progress together. A change of leader builds those again.
+
+### An import beside users
+
+An import has no fence. Each of its rows takes effect at the commit of its segment, as one `SET` or `SET NX` would.
+
+| The segment's chunks | Commit |
+|---|---|
+| Have at most 1,024 rows and 256 KiB | A **switch**: the staged rows become the owned ones, and the existing rows are carried over. |
+| Have more, or a backup has begun or cut since the segment began | A **merge**: each replica writes its staged rows into the owned ones, 256 KiB for each log entry. It costs as much compaction as ordinary writes. |
+
+The leader proposes each of these entries in the turn in which the command has answered a probe, so an import's rows stop when its command dies, as a client's writes do.
+A replica checks the rows that it carries over or merges, and is rebuilt if one is damaged.
+Each of these entries fails the shard's open [watches](../../docs/reference/data-api.md#safe-writes).

@@ -62,3 +62,47 @@ No row was wrong. The logs were back at 128 to 160 MiB, free files included, wit
   stayed alive, unable to send the entries that a handover needs. An existing test caught it. A read that takes 4 s makes the leader resign.
 - Promotion waited only for the log. With table files outside the log, a learner can have an entry and lack its file, so each change now waits until
   the previous one is applied.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/internals/consensus.md) has the outline.
+
+### Batches and flushes
+
+The Raft log is the only write-ahead log: the [state store](../../docs/internals/storage.md) has none of its own. Each atomic batch of the store holds rows together with the state machines' changed metadata and
+applied indexes. Whichever prefix of the batches survives a crash is therefore a consistent state, and a restart replays the log from there. A batch ends after 4 MiB, and on a server
+also after 200 ms. A **flush** makes the batches durable, which only shortens the replay and lets the log be discarded.
+
+Applying pauses while the store's write queue is full. A state machine may also pause its own group, as a shard does while it reads its disk. A state with a
+[gap](../../docs/internals/copies.md#table-files) counts as flushed only up to that gap.
+
+| `RaftLimits` | Default | Meaning |
+|---|---|---|
+| `flushBytes` | 64 MiB, at most 1/64 of the disk | Applied bytes that start a flush. |
+| `flushIntervalMs` | 15 s | The longest time between flushes while anything changes. After a start it begins at 1.5 s and doubles. |
+| `retainedLogBytes` | 64 GiB | The upper limit of the log budget. |
+| `backlogBytes` | 128 MiB, at most 1/32 of the disk | Unapplied entries that one replica may hold. The log budget raises it. |
+| `cacheBytes` | 32 MiB | Entries in memory. Others are read from the log store, on its own thread. |
+| `windowBytes` | 4 MiB | Unacknowledged entries for each follower. |
+| `tableBytes` | 64 MiB, at most 1/256 of the disk | Keys and values in one file of a snapshot. |
+
+### Log retention
+
+A replica that returns after a reboot catches up cheaply if the others still have the entries that it missed, and otherwise needs a [snapshot](../../docs/internals/consensus.md#snapshots).
+So the log is kept for as long as the disk allows.
+
+Members report what they have flushed, and the leader tells the followers. Every replica discards the entries that all members have flushed, so a healthy group's log is short.
+For a member that lags or is down, they keep entries within the **log budget**, which all groups of a process share. It is the least of a quarter of the disk, half of
+the space that rows could still use above the store's reserve, and 2 million entries.
+
+| Entries that are needed by | Are kept |
+|---|---|
+| No member, or only an absent one that is already behind the log | Until they are flushed here |
+| An absent member, or one whose backlog is full | While they are among the newest bytes of the log store that fit the budget |
+| Another member | For two `flushBytes` more, unless the disk is nearly full |
+| A majority of the voters | Always |
+
+The last rule keeps a majority from needing snapshots at once. Flow control bounds it: a follower whose backlog is full gets no
+more entries, and if the quorum needs that follower, the leader refuses proposals.
+
+On a disk that is completely full, the log's syncs wait. The node counts as having a hung disk, and goes on when space returns. After the repair timeout its replicas are rebuilt elsewhere.

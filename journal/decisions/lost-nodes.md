@@ -41,3 +41,25 @@ So every node drops their messages, and a node that hears of its loss becomes un
 
 `lost_nodes.pml` has six races. `LostNodesTest` scripts each verdict, the refusals, returning nodes and an old disk. `LostNodesSeedsTest` passed 150 seeds: 25 lost writes, 12 reported
 ranges, and in none did a verdict rule out a loss that happened. `RecoverLostNodesTest` loses two of three servers and coordinators on real processes.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/internals/recovery.md) has the outline.
+
+[`recover --lost-nodes`](../../docs/operating/disasters.md#a-lost-quorum) runs on one surviving node, in rounds. Each round surveys the logs and witness records of all nodes, and takes the first step that is left, so it keeps no state.
+
+1. It does nothing while a named node answers or is heard, or while a member of an affected group is silent that was not named.
+2. If the coordinators need it, they go on as in step 4.
+3. They log the nodes in the topology, for good. A node drops all messages of a lost one, and tells it so, which ends its [verification](../../docs/concepts/histories.md#verification). The round waits until every node that answers knows the list.
+4. In a group whose survivors can elect nobody, the one with the best log and a state appends a [branch](../../docs/internals/recovery.md#diverged-logs) and a membership of the surviving voters, 1,000 terms ahead, and commits its log alone. An ordinary election follows.
+   Survivors that are a quorum only stop waiting, as with `recover --trust-disks`.
+5. Such a shard may lack the commits of moves, so it serves nothing until the coordinators have sent it its chunks. It gives up those of other shards, commits the incoming copies that it has scanned, and takes
+   any other chunk as empty. The command lists the chunks that may lack rows. Moves of which the coordinators hold that shard's receipt are aborted first.
+   Each replica first saves the rows of the chunks that it gives up, because their recipient may have lost the same move. A staged copy with a gap needs a snapshot, or on a sole voter is listed as incomplete.
+6. Lost servers are repaired at once, and no group takes a lost node as a learner.
+
+Step 5 also follows `recover --trust-disks`. A trusted replica stores that it may be rolled back, and says so in its votes. A leader that needs such a vote logs the doubt
+as its second entry, and serves only after it. The replica drops the mark once two entries of later terms are committed.
+
+A shard that step 4 has left with fewer than three voters is **reduced** until it has three again. Its voters recover only with the current topology, and with the answers of all replicas in that, so an old disk from that time elects nobody.
+Lost nodes that were only cut off go on serving until their first message reaches a survivor.

@@ -54,3 +54,21 @@ At about 50 MiB/s, a replica of 280 GiB that has ever installed a snapshot takes
   for new fields), after the migration, and after deleting `state/` so that the new code replayed every log from its first entry.
 
 Commit fc18e95 is the last with the RocksDB log store, and dbdb1c3 has the old state store.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/reference/formats.md) has the outline.
+
+A node migrates an older directory in place, before it opens its ports. It first runs both stores in the subdirectory `migration-check`. If that fails,
+it exits and the previous release still starts. Afterwards earlier releases refuse the directory, so the way back is a [backup](../../docs/operating/backup.md).
+
+From versions 3 to 7, only `identity.properties` changes: the first start adds the history id of the stored topology. From version 1 or 2 the following steps run, while `format_version` is `3-migrating`. A node that is
+killed continues where it was.
+
+| Step | Costs |
+|---|---|
+| A RocksDB log becomes a segmented one. | A second copy of the log |
+| The keys of a replica that once installed a Raft snapshot move to a new prefix. An unfinished snapshot is deleted. | One rewrite of that replica, which frees space as it goes. It slows down or waits while the disk is nearly full. |
+| A shard's extents, sessions and changed keys move to their present tables, and its chunk sizes are sampled. | One read of every row |
+
+Log entries are kept as they are. Table files are compressed and partitioned as compaction rewrites them.

@@ -27,3 +27,28 @@ The first version passed its tests, but on real processes a returned server kept
 cancelled. The fake servers had been usable from their first heartbeat. A server that a repair is replacing now receives nothing, and the cluster was balanced within 4 s of its start.
 
 An aborted removal also left the server marked as leaving in the cluster file, so that `local up` would have skipped it. `abort` now updates the file.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/operating/deployment.md) has the outline.
+
+```sh
+shardfence node add server-7 --host db7 --zone zone-a      # also: node replace OLD NEW, node remove NAME
+```
+
+The command also updates the cluster file that it was given. Copy that file and the credentials to the new host, and
+start the node without `--bootstrap`. Running nodes learn of it from the coordinators. After a change of coordinators,
+copy the file to the other hosts and to clients too, because they make first contact through it. A running node that has missed the change
+finds the new coordinators there within 2 s.
+
+A removed or replaced node may be dead. If it is not, keep it running until `node list` no longer shows it. The file
+marks it as `leaving`, so that it can still be restarted until then.
+
+To replace a dead machine at its address, give the new node another name, the old `--host`, `--peer-port`, `--http-port` and `--resp-port`, and an
+empty data directory. The file then drops the old node at once, so that it cannot start again. The command therefore exits 2 while `node list` shows that node as up, or if one
+of its shards has no quorum without it. After `abort` it stays a member, which is down, until `node remove`.
+Whenever the file drops a server, it assigns that server's
+initial replicas to others, so that a cluster created from it has as many replicas. `--bootstrap` treats the `leaving` nodes as dropped.
+A new node is rejected if its host or zone differs from a member's only in case or a final dot.
+
+The name of a node that has left can be used again, with an empty data directory. The new node inherits nothing from the old one.

@@ -84,3 +84,23 @@ The p99 with the job paused was 20.7 ms.
 - **One machine:** the disk; see [first-move.md](first-move.md). The target of 400 needs a faster disk, or no read-back.
 - **400 one-core servers:** the core, which also runs the network's tunnel. A far larger window gave the same 600 to 620. The 250 move slots also collect on the
   slowest machines, so the rate halves toward the end. Untried: a limit of slots for each server that follows its speed.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/internals/transfers.md) has the outline.
+
+Each queue is bounded where it forms, by a signal that the background work samples itself.
+
+| Resource | Control |
+|---|---|
+| Link | The bytes in flight from each peer keep the least round trip of a piece, over 50 ms, 70% of the budget (at most 25 ms) above that of an idle link, beyond what both ends wait for a processor. |
+| Recipient's log | The changed rows in flight keep a batch within twice the fastest recent one plus the budget, unless users wait for it. |
+| Disk queue | One to six bulk reads and writes of 512 KiB are in flight: as many as keep their mean delay below a tenth of the budget. |
+| Disk rate | Bulk reads and bulk writes each have a rate, at first unlimited. A direction is saturated when, twice in a row, its slowest operation of 100 ms is two budgets late, beyond what waits for a processor explain. Log commits count as writes. The rate then falls to 85% of the best second of the last 30, or of the last second if all of that was late, and regains that within 10 s, or sooner if the work had only just begun. It never falls below 16 MiB/s. |
+| Processor | Exports, transfers and compactions run at a low priority. |
+| Flushes, compactions and unlinks | As slowly as the [store's deadlines](../../docs/internals/storage.md) allow, unless the log is idle or the budget is unlimited |
+
+The scrub and backups read within the disk's rate. A server that takes part in a job with its own budget uses that for all its work, and the largest if there are several.
+A rebuild that writes are about to outrun has an unlimited budget.
+
+`status` and `jobs` name the resource and the server that limit a slow job. The [metrics](../../docs/operating/monitoring.md) `table_fetches` and `background_*` have the detail.

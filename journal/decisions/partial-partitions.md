@@ -46,3 +46,23 @@ The flood at "the worst moment" did bring a cluster of 400 servers down; see [th
 learned route above holds only for a route that is reversed. The leader now floods a discovery, the server floods the reply, and each
 direction keeps the path that arrived first. The handover is unchanged, except that a leader with a backlog does not hand over.
 `PartialPartitionTest` passed without a change.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/internals/architecture.md) has the outline.
+
+Raft tolerates a cut link within a group, but not one between groups: the coordinators may keep their leader although it reaches no server. So messages between groups can travel through other nodes.
+Every coordinator acknowledges every server's heartbeats, so both sides know which links work in both directions.
+
+- When the leader has had no such link with a server for 1.5 s, it **discovers a route**. It floods a request among the coordinators and the
+  replicas of one of the server's shards, and the server floods the reply. Both then **relay** their control messages along the two paths that arrived
+  first. So stops and cutovers need only some path in each direction among those nodes. A route that breaks is replaced after about 3 s.
+- The leader starts at most 40 discoveries a second, first for the servers that its directives need. Each new leader finds its own routes, which takes
+  it 10 s for 400 servers. Servers start none, so nothing is relayed while there is no leader.
+- A leader hands over to a coordinator whose direct links have exceeded its own by more than a tenth for 2 s. Each coordinator does so
+  at most once a minute, and not while it is behind with the servers' heartbeats.
+
+A router or Java client relays through a follower that names a leader from which it has had no reply for 1 s. It probes the direct link meanwhile, and returns to it at the first reply.
+
+If two shard leaders cannot reach each other, the donor's hands over to a replica that can. If a shard has only one replica, the rows go through a third node instead: a server, or else a coordinator.
+That detour ends when the direct link answers a probe, or a minute after its last reply. A busy copy therefore keeps it after the link has healed.

@@ -32,3 +32,20 @@ The round trip equals the 0.11 ms measured earlier for this machine's loopback, 
 A cluster of four nodes in a network namespace had its loopback interface down for 3, 7 and 30 s. Twelve writes then
 completed 0.64, 0.72 and 0.19 s after it came back (one run each). This is not silent loss, because the sender's kernel
 sees the missing route; a first attempt with `netem` did nothing, as this kernel lacks it.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/operating/deployment.md) has the outline.
+
+A node talks to one process of each peer. If a second one connects, as from a cloned machine or a copied data directory, it asks the address that it has for that peer.
+
+| At that address | Result |
+|---|---|
+| One of the two answers | It stays. The other logs `another process runs as this node`, and exits 1. |
+| Nothing answers within 1 s, and the cluster files of both give them the same address | The newer one stays, as after a reboot. |
+| Nothing answers, and their addresses differ | The newer one waits until the other's connections end. Those of a dead or cut-off machine end within 25 s. |
+
+So a copy takes over from an original that is stopped or cut off, and exits when that returns. Groups of three or more treat each change as a restart with an
+[old disk](../../docs/internals/recovery.md#recovery-from-an-old-or-empty-disk), and lose nothing. A shard with one replica would lose the writes that the copy had acknowledged.
+So peers accept a server of such shards only if it answers at the listed address, and until then it is [unverified](../../docs/concepts/histories.md) and serves nothing.
+A copy of the only coordinator answers only if it runs at the listed address, and the stops and aborts that it acknowledges are lost with it.

@@ -55,3 +55,15 @@ With a heap of 320 MiB, 900 and 1,200 readers that never read, and 3,000 stalled
 
 The price is in the last column of the first table: readers get half as many pages, because they get half of the thread. A later run, on the
 leveled state store and a map of 1.8 million chunks, served only 24 audit pages in 9 s, with the same stop latency. Its cause was not isolated.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/reference/http-api.md) has the outline.
+
+Queries are linearizable unless noted. They take `timeout_ms`, by default 5000. A page has at most `limit` elements (by
+default 1,000, at most 10,000) and ends early after about 2 MiB, so follow `next` until it is null.
+The status and `remaining_holds` list every hold, but only the first 64 KiB of their reasons and callers. The audit log has the rest.
+
+Queries yield to commands and heartbeats. The leader builds replies in short steps, on at most half of its thread. A node runs 2 large
+queries at once (a page with a `limit` above 100 or none, a plan, a shard's chunks) and 64 others. The rest wait in order, and get 503
+after half of their timeout.

@@ -47,3 +47,28 @@ failed, the worst 5 s had 17.3 of 20 MiB/s and a longest batch of 653 ms, the di
 ## Limits
 
 The storage snapshot keeps overwritten rows of all groups of the source, while only the rebuilt shard's writes are slowed. A transfer does not survive a restart of its source.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/internals/consensus.md) has the outline.
+
+A replica is **rebuilt** from a snapshot of a peer's state if it is new, if the leader has discarded entries that it lacks, or if its state machine finds its own state unusable.
+
+1. The receiver asks the members in turn, the leader first. A new replica takes the least busy one, and asks a leaving voter last. The source opens a storage snapshot, flushes, and offers its index.
+2. If that index is later than its own state, the receiver deletes its state and records that durably. So its disk never holds two
+   copies, and the latest durable state of a group is never deleted. It keeps its log if that holds the offered entry, and otherwise restarts the log after it.
+3. From now on the receiver accepts entries, acknowledges and votes, so no other replica keeps a log for it. If it is elected, it hands over.
+4. The source prepares [its own table files](../../docs/internals/transfers.md#whole-replicas), several at a time. The receiver [fetches](../../docs/internals/transfers.md#fetching-a-file) and ingests them in key order,
+   within the pacer's and the operator's rates, and records the next key with each.
+5. After the last file and a flush, the receiver opens its state machine and applies its log.
+
+| Event | Result |
+|---|---|
+| The receiver has rows | The source first reads all of its own. Beside an absent voter a lagging receiver takes steps 2 and 3 at once, but [keeps the rows](../../docs/operating/scrub.md#limits) until then. |
+| A change of leader, a disconnection, a restart of either side | The transfer goes on from the recorded key. The source keeps a [checkpoint](../../docs/operating/disk-space.md#long-readers) for that. |
+| The source restarts without that checkpoint, cannot export for 30 s, or is silent for as long as the transfer has run (10 s to 5 min) | It begins again, from any member. |
+| The receiver is away | The source keeps the snapshot for 5 min, or until its node has logged one backlog. |
+| Writes would fill the backlog of either node before the end | The transfer ignores users' latency. If that is not enough, writes to this shard are slowed in step with it. |
+
+A node receives up to eight snapshots at a time, of which only one may be larger than a file. It sends up to four, of different groups. `status` shows the reason for
+each rebuild, its progress and what it waits for.

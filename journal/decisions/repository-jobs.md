@@ -59,3 +59,31 @@ The stable choice of a server had a cost that I had not foreseen: 4 of the next 
 Work now leaves a first server that misses its first call, and a leader tries last the servers whose latest call timed out.
 
 A new leader can so receive a result that is up to 30 s old. That is no new case: any reply may be delayed, and a task of a former leader could always run on.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/operating/backup.md) has the outline.
+
+`backup`, `verify`, `backup merge` and `backup prune` are **jobs**. The coordinators' log holds each job and the work that it has finished, their leader drives it, and the servers do the work.
+The command only submits the job and watches it. So a job survives a failover, a closed terminal and any signal to its command, and repeats no finished upload.
+
+```
+shardfence jobs                                      # also in `status` and on the page
+shardfence backup --repository R --id ID             # watches the job ID again, or prints its result
+shardfence abort ID
+```
+
+| Job | Stages | An abort is `too_late` from |
+|---|---|---|
+| `backup` | `cutting`, `uploading`, `publishing` | `publishing`. After an abort that is OK, the backup never becomes visible. |
+| `backup prune` | `deleting`, once its list of deletions is logged | `deleting`. After an abort that is OK, nothing is deleted. |
+| `backup merge` | `merging`, `publishing` | `publishing`. After an abort that is OK, no backup uses its files. |
+| `verify` | `reading`, `recording` | Its end |
+
+A job ends `committed`, `aborted` or `failed`. The command exits 0 only for the first, 3 for an abort, and 3 or 75 with the reason of a failure. A job fails once one of its steps has been impossible for
+`--timeout`, or for ten times that after its commit; in that case it may have taken effect. Holds do not pause these jobs, but `job pause` does. A restore of volumes fails them.
+Backups to one repository run one after the other, so a paused one holds up the later ones. At most 16 repository jobs are active at a time.
+
+The key and the S3 credentials are never logged. The coordinator's leader and the servers keep them in memory while the job is active, and a new leader gets them from the servers. If all those nodes restart,
+the job waits until the command is repeated with its `--id`; a command that is still watching does that by itself.
+If an AWS session token expires, the command exits 75, and the job waits up to 12 hours for any of these commands to bring a new token for its repository. It keeps its cut and its finished work.

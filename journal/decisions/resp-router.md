@@ -50,3 +50,70 @@ Single runs on a default `local up` cluster with 256-byte values, at a load aver
 
 The Java client's event loop used 4.6 µs of CPU per read and 6.1 µs per write, warm-up included. One unpipelined
 connection with 3-byte values had a p50 of 1.7 ms for `SET` and 0.09 ms for `GET`.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/reference/data-api.md) has the outline.
+
+### Listing keys
+
+**`RANGE`** returns the keys of one tag from `from`, included, to `to`, excluded, in the order of their bytes. Its cost follows the rows that it returns.
+It is not a Redis command, so send it through a client's generic call, such as `execute_command` in redis-py.
+
+```
+RANGE {m17}:date:2027-01 {m17}:date:2027-02 LIMIT 100 WITHVALUES
+RANGE {m17}:date:2027-01 {m17}:date:2027-02 LIMIT 100 WITHVALUES AFTER {m17}:date:2027-01-09:p4711
+```
+
+| Option | Effect |
+|---|---|
+| `LIMIT n` | At most `n` keys. Fewer means that the range has ended. Without it the reply has the whole range. |
+| `AFTER key` | Begins after this key, in the direction of the read. Pass the last key of a reply to get the next. |
+| `REV` | Descending order. `from` is still the lower bound. |
+| `WITHVALUES` | Each key is followed by its value, in the same flat array. |
+
+All key arguments must have the same tag, or the reply is `CROSSSLOT`. The shard reads up to 10,000 rows or 256 KiB, values included, at one instant. A longer reply
+joins several such reads, and has each key that exists throughout exactly once.
+
+**`SCAN`** returns each key that exists throughout the scan exactly once, even while chunks move. A cursor works on any router and is below 2^53. A `{tag}` of up to 1,000 keys comes in one reply, whatever `COUNT` is.
+Inside a larger tag, the router that returned a cursor keeps its key, among its 16,384 most recently used. While that router is unreachable, the next call is `UNAVAILABLE`. If it has restarted or forgotten the cursor,
+the call says `ERR cursor expired`, and the scan must start again. A router that is short of memory returns about 16 keys at a time.
+If the pattern has its `{tag}` before any wildcard, as `index:{m17}:2027-*` has, the scan visits only the keys that begin with its literal prefix. Any other pattern, even `*{m17}*`, visits every row of the cluster.
+
+### Monitoring tools
+
+`redis-cli --stat`, `redis-cli --bigkeys` and redis_exporter work. `--memkeys` and `--hotkeys` do not.
+
+`DBSIZE` is an estimate from the samples with which shards measure their chunks. It is exact while each chunk has at most 512 rows, a shard has at most 512 occupied chunks, and no move or split is in progress.
+Otherwise it is usually within a few percent. A cluster of more than 64 shards is extrapolated from 64 of them, so a few very large tags can distort it.
+A Java client that cannot reach a coordinator also extrapolates for the shards that it does not know.
+
+`INFO` has the same count, up to 1 s old. If a shard does not answer within 250 ms, it has the router's last count, or none. Its connections, commands and memory, which is the Java heap, are those of the router that answers.
+[Monitoring](../../docs/operating/monitoring.md) has the cluster's own metrics.
+
+### Timeouts and closed connections
+
+The router answers an operation within 1.8 s of starting it, which is below the default timeout of every stock client. If round trips between
+servers exceed about 100 ms, raise the clients' timeouts, and the router's with `SHARDFENCE_NODE_OPTS=-Dshardfence.resp.timeoutMs=MS`.
+A client should close its connection after a timeout. For one that does not, such as Lettuce, a write that an outage has kept waiting for 30 s [fails](../../docs/concepts/guarantees.md#abandoned-writes), as do all writes in the first second after a pause that long.
+
+The router ends a connection whose client has been unreachable for 3 s, so that no write arrives late through a long outage of the link. It sends a TCP keepalive probe each second for that.
+On a link that loses 1% of its packets, an idle connection ends about every 40 minutes. Both times grow in proportion to `shardfence.resp.timeoutMs`, in steps of 1,800.
+
+When a connection's input ends, as with `nc -N`, the router cannot tell whether its client has given up. Each unanswered write gets its result, `UNAVAILABLE` or `UNKNOWN`.
+
+| The input ends | Unanswered writes |
+|---|---|
+| Within 50 ms of the last command | Run, unless they [could undo a later write](../../docs/concepts/guarantees.md#abandoned-writes): since the router last heard from the key's server, another client has written the key, other clients have written 65,536 keys there, or its shard has changed its leader or its chunks. |
+| Later | Are cancelled |
+
+With up to 16 servers, a router hears from each every 100 ms or sooner. With more, it hears from those that it uses, and a new connection makes it ask up to 16.
+On a server with more than two cores, a connection that was already open can take 25 ms to hear of another connection's write.
+A script that ends with `QUIT` and keeps its output open has none of these limits.
+
+### Credentials
+
+In a cluster with credentials the port requires TLS and `AUTH NAME PASSWORD` of a [user](../../docs/operating/security.md#users), or `AUTH` with `resp.password`. A command beyond the user's role gets `NOPERM`.
+The only user is `default`. A cluster without credentials answers `AUTH` with an error, so a client that expects a password notices that there is none. An HTTP request closes the connection.
+With TLS 1.3, `close_notify` is a [half-close](../../docs/reference/data-api.md#timeouts-and-closed-connections). With TLS 1.2 it closes both directions: if a command is unanswered then, the router
+resets the connection, and the writes that have arrived run without replies.

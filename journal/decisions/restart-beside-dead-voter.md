@@ -57,3 +57,46 @@ A proof that outlives a membership change also held, in 24.8 million states. The
 
 `RandomFaultTest` runs each seed a second time with clean shutdowns whose disks return, and with running nodes that look dead; 1,500 further seeds passed. So did 6,500 seeds of the simulator.
 In 1,500 more, one removal of a server never ended, with no replica waiting for recovery. `RestartBesideDeadNodeTest` runs both proofs on real processes.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/internals/recovery.md) has the outline.
+
+### Revocation
+
+When two voters both presume the third dead, they **revoke** its incarnation, so that it can take part in no further commit. Once both hold every committed entry, they store a proof of that.
+Each of them can now recover from the other alone, even with an old or empty disk. The third counts again only after a recovery that both have answered.
+
+A node is presumed dead when it has refused connections for 1 s or been silent for 2 minutes, and the proof follows within a second. A server that left a shutdown token for the group is not presumed dead. A replica that is still recovering leaves none.
+
+The proof ends with the third voter's next start, or with the removal of any voter. It lasts through the third's repair, when it stands in for one answer among four voters.
+A group that keeps four voters issues no proof, so a restart beside a dead voter waits for it. Use three or five.
+
+### Shutdown token
+
+A disk that was shut down cleanly and has not been started since is current. A **shutdown token** proves both facts:
+
+1. On `SIGTERM` a server ends its Raft traffic, and then writes a random token to its disk.
+2. At its next start it presents the token to the coordinators. They **grant** each token to one start only, and keep a record of it. A copy of the disk that starts later is refused.
+3. With the grant, a replica resumes its former incarnation. It needs only a quorum with peers that have recovered or have a grant, and that know no later incarnation or membership.
+
+The server also tells its peers the token, and they store a revocation proof that names it. If a survivor needs that proof, it has the coordinators cancel the token, which revokes the absent server in all its groups.
+A leader that missed the shutdown learns the token from its follower, and both ask the coordinators once a second whether a start has used it.
+
+Fewer than three coordinators grant no token, because one old disk would make them grant it twice. Their servers write none, and are revoked like crashed ones.
+
+Each coordinator of a group of three writes a token too. A shard grants it: the one with the fewest replicas on the coordinators' hosts, among those with at least three replicas. A coordinator's token is used up by its next start,
+even if that start needs no grant. Unlike a server's token, it does not keep the peers from revoking that coordinator.
+
+### Which starts resume
+
+| Situation in a group of three without commit witnesses, with at least three coordinators | Result |
+|---|---|
+| One is revoked, and then either or both of the others restart or crash, also during its repair | Resumes |
+| A server is shut down cleanly, and more than a second later another crashes and restarts | Resumes, if the coordinators have a leader |
+| All servers are shut down cleanly, and one does not return | Resumes |
+| A server dies while another is shut down cleanly | Resumes when that one returns, unless the membership changed meanwhile |
+| A second replica crashes before the first is revoked, as in a power cut that one machine does not survive | Waits: the two disks could be the same if one were old, and had committed more with the third |
+| Three coordinators are shut down cleanly, and one does not return | Resumes once the granting shard has a leader, unless one that returns was revoked because it stopped over a second before both others |
+| The same, and a server of the granting shard does not return either, as on three machines | Waits, as after a power cut. Five coordinators resume. |
+| A revoked voter returns while a survivor is down | Waits, even if it was only cut off |

@@ -113,3 +113,23 @@ Each window holds a conflict and replies are in order, so a window takes at leas
 | Take a short segment for the end of the sender's queue | It is only probable, and depends on the sender's TCP. |
 
 The ratio was 0.33 on a busy machine, with windows of 57 to 65 ms, so up to half of that time could still be saved. A window below 16 KiB needs no proof. [marker-2](../bugs/marker-2.md) has the same cause, and stays open.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/internals/architecture.md) has the outline.
+
+One thread in each process, the logic thread, runs all shards and the sockets to other nodes and to Java clients. The logic reaches time, randomness, network and storage only through the
+interfaces in `io.shardfence.protocol.env`, which the [simulator](../../docs/internals/simulation.md) replaces. All groups in a process share one [Raft log](../../docs/reference/formats.md#segmented-log), whose
+group commit takes one fsync, or two for a group below three replicas, and one [RocksDB database](../../docs/internals/storage.md). Other threads do their I/O and plan the placement of replicas, and a second event loop carries table files. A `SET` reads nothing. Whatever another entry
+reads is fetched before it is applied, while only its own shard pauses. A follower collects committed entries for 40 ms before it applies them.
+Beyond a few cached lookups in each turn, reader threads fetch the rows. Control, data, bulk and table traffic have separate connections.
+[Consensus](../../docs/internals/consensus.md) describes elections, [replica recovery](../../docs/internals/recovery.md) what a restart must prove, [histories](../../docs/concepts/histories.md) how a restart is told from a restore, and [formats](../../docs/reference/formats.md) what is stored.
+
+A server with more than two cores serves its RESP connections on router threads: one fewer than its cores, and at most 8. The logic thread accepts each connection and hands it to the thread that has the fewest.
+Each has its own routing client and session, so a shard's leader treats it as a separate router. They share the limits on memory and connections.
+
+A router thread answers a `GET` from the row cache itself if its server leads the key's shard. For each batch of such reads the shard confirms its leadership, and grants a permit that any entry other than a write revokes.
+So these reads are linearizable without a clock, as all others are. [The journal](router-threads.md) has the argument.
+
+Each node's [pacer](../../docs/internals/transfers.md#the-pacer) limits copies, rebuilds and the scrub to a latency budget. A retried write is applied once; its
+record travels with the chunk.

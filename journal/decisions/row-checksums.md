@@ -63,3 +63,22 @@ A stored row grows by 16 bytes in a cluster that had never backed up to a reposi
 - Old rows get no checksum until they are overwritten or restored. The scrub could rewrite each range that it has found equal, at the price of writing all data once more.
   It would gain little: moves, backups and new replicas compare such rows, so only a read is unprotected. And all replicas would have to rewrite the same rows at the same log index, which makes a shard's writes wait for a read of the range.
 - A row that is damaged on every replica stops them all, as a damaged block does. It takes a flip in the leader between its check and the serialization of the entry.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/operating/scrub.md) has the outline.
+
+The router or Java client computes a CRC-32C of each operation's position, key and value. A write stores it [with its row](../../docs/reference/formats.md#rows).
+
+| Who checks | A mismatch |
+|---|---|
+| The shard's leader, just before it logs a write or starts a read | The attempt is refused and repeated. |
+| Every reader of a stored row: `GET`, `SCAN`, the scrub, a move, a comparison, a backup, a snapshot | The row is not sent. The replica counts as damaged, and another one answers. |
+| `salvage` | As for a damaged block |
+| The router or client, in each reply | The request is repeated. |
+| Whoever writes a row to a repository or reads it from there | The upload moves to another replica; a restore, `verify` or `export` fails. |
+
+A changed *key* hides its row, so a `GET` has nothing to check. The store therefore verifies each write after handing it to RocksDB, and RocksDB verifies its memtables, cached blocks, new files and new filters.
+If one of those checks fails, the files are still intact: the node exits, and is right again after its restart.
+
+Rows that release 0.6.2 or an earlier one wrote have no checksum until they are overwritten or restored from a backup. Moves, backups and the scrub still compare them between replicas.

@@ -36,3 +36,14 @@ One server with three shards and 745 MiB. A slowed `snapshot` reads one shard, a
 | 1,000 MiB (three runs) | Little or nothing was back after 60 s. The reader's own 185 MiB of changed rows do not fit twice, so this is presumably the case that is given up. No write was refused, and the snapshots ended normally. |
 
 With 821 MiB on that small disk and half of the rows deleted during their own snapshot, no `SET` was refused, and 90% was back 12 to 16 s after it ended (three runs).
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/operating/disk-space.md) has the outline.
+
+A backup, export or rebuild keeps the rows of the range that it reads until it ends, also those that users overwrite, delete or move meanwhile. After its first 10 s it keeps
+nothing of other ranges. For that the store copies each changed row of the range once. If those copies do not fit, it stops making them, and that reader keeps the
+overwritten and deleted rows of all replicas of its server.
+
+The source of a rebuild also keeps a **checkpoint**, from which it sends, also after a restart: hard links to the replica's files. It is deleted once the files that compaction
+has replaced take a third of the space beyond 2.5 reserves.

@@ -138,3 +138,18 @@ In one later run, the sampled donor started no compaction of its own during the 
 
 **Obsolete files could stay for ever,** which one hung test showed. If a point read or a size estimate holds the last reference to a file list, RocksDB does not look for obsolete files until
 the next flush. With an estimate running, that happened in 23 of 30 deletions. The monitor now makes it look. RocksDB also keeps a file until all older compactions have ended, so those get the rate of reclamation.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/operating/disk-space.md) has the outline.
+
+Freeing space loads the disk, so it waits while any replica of a server has an open move, and begins 2 s after the last one. Garbage beyond 4 GiB, or beyond an eighth of the free
+space above 2.5 reserves, is unlinked during the moves, as fast as it arises.
+
+| Garbage | How it is freed | 90% is back after |
+|---|---|---|
+| Moved rows, an aborted copy, a removed replica | Its files are unlinked over 5 s. A file that also holds other rows is split first. | 8 s for 1 to 2 GiB; on one core, 8 s after an abort and 11 s after a commit |
+| Deleted rows, and rows overwritten with smaller values | The store samples four files a second, and compacts those that would shrink by a tenth, or by 1% on a nearly full disk. While users write, it rewrites up to 64 MiB a second. During moves it waits until less than 2.5 reserves are free. | For three quarters of 745 MiB: 5 s after deletes, and 10 to 13 s after overwrites. For three quarters of 12 GiB: 53 to 68 s after deletes. |
+| Other old versions | Ordinary compaction keeps them near a tenth of the rows, and less on a disk that is short of space. | |
+
+The times are from development builds of 0.5.0, on virtual machines with four cores, beside small writes (methods for [moved](space-reclamation.md) and [deleted rows](garbage-sampling.md)). The rows that remain must be rewritten, so the time grows with them.

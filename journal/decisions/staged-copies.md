@@ -82,3 +82,50 @@ that placement does not do that: it still chooses a new server that sends heartb
 
 `format-3-moves.zip` is a killed cluster of 0.3.0 with a committed move whose file one replica holds but has not ingested, and an unfinished one whose files it lacks. Labelled files are verified at
 start and kept until their entries are applied. `UpgradeTest` requires every row and no snapshot, and exactly one snapshot if that file is deleted.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/internals/copies.md) has the outline.
+
+### Table files
+
+Sending a large chunk through the recipient's log would write each row twice on every replica. So it travels beside the log as table files, which the replicas add to their stores unchanged, and the log only names them.
+
+The donor keeps every row until the move commits, so a staged copy is disposable. Applying an entry never waits for another machine,
+and every table file outside the store is temporary.
+
+1. A replica of the donor exports a sorted file whose keys are already the recipient's. The leader chooses it by its recent speed, and prefers followers.
+   If a follower is silent for 1 s, or needs over 10 s, another replica takes over.
+2. The recipient's members [fetch and verify it](../../docs/internals/transfers.md) in a chain, each relaying pieces as they arrive.
+3. The recipient's leader logs the batch once every present member holds the file. The donor then frees its export.
+4. Each replica ingests the file when it applies that entry, and deletes it. A replica that lacks the file, or cannot ingest it, records a **gap**, and goes on.
+5. After the last file, each member without a gap reports that its ingestions are durable. The files of later copies do not wait for this.
+6. The leader logs the **confirmation** once every present member has reported, provided that they include a quorum of the voters.
+   Catching up needs it.
+7. Members go on reporting, and the leader logs `Prepare` only while a quorum of the voters has no gap. So a donor deletes no row before then.
+
+An ingested file is durable without a flush of the store. After a crash, the replay of its entry finds its rows there.
+
+| A replica has a gap, and | Result |
+|---|---|
+| the copy is unconfirmed | The leader **rewinds** the copy: all replicas delete its rows from the gap onward, and the donor sends those again. |
+| the copy is confirmed | The leader fails the copy, which restarts from its first row. |
+| the copy is dropped | The gap is forgotten. So a copy that is never prepared costs no replica its state. |
+| the copy is prepared, and the log does not yet say how it ends | A follower takes a [Raft snapshot](../../docs/internals/consensus.md#snapshots), because the move may have committed. A leader issues no receipt. |
+| the copy is committed | The replica stops before that entry, and takes a snapshot. It still votes and acknowledges writes. |
+
+### Absent members
+
+A snapshot costs a whole replica, so table files wait for a member that is likely to return. Users' reads and writes never do,
+nor do copies that travel in the log.
+
+| The member | Table files to its shard |
+|---|---|
+| is slow, or lags in applying | Go at its speed. |
+| is a voter without disk space | Wait for space. |
+| is being rebuilt | Wait until it has its state. |
+| is unreachable, restarting or has a hung disk; is a learner or a rebuild without space; is a paused rebuild | Wait 15 s, and then go on without it. |
+
+A move of the balancer or a drain is aborted after 10 s without progress. Once any chunk is large enough for table files, the balancer opens no move to a shard that has a rebuilding member,
+or a silent one that is in maintenance or within the repair timeout. So a reboot beside a rebalance costs no snapshot. A drain prefers other
+recipients, and a reshard goes on after the 15 s. `status` names the shard that a move waits for.

@@ -61,3 +61,23 @@ In an earlier run at a load of about 22, an import took 2.6 times the CPU time t
 | Bytes read; written | 1.1; 0.27 to 0.28, which is the size on disk |
 
 So the scans are now most of a repair's cost. The same run emptied a server, and killed that receiver and then its source during the transfer, which resumed. A scrub then found no difference, and every exported row was right.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/internals/transfers.md) has the outline.
+
+A repair, a removal, a move for evenness and the rebuild of a lagging replica send the store's own files, because all replicas of a shard have the same keys. The source takes a checkpoint, and divides it into **pages**:
+
+| Part of a page | Holds | Checked by the source |
+|---|---|---|
+| The base | One table file with no file below it, as it is. Some of its rows are outdated or deleted. | The checksum of every block, in the copy that it sends |
+| The changes | The latest put or delete of each key in the files above it, about a tenth of the rows | As for an export of rows |
+
+The recipient ingests the base and then the changes, and records its progress with each page. So a transfer resumes after a restart of either side, and nothing is rewritten.
+The new replica is then [compared with a second one](../../docs/operating/scrub.md#new-replicas), which also checks each row. A comparison decodes the blocks of the last level itself, under the pacer, and merges the newer entries into them. At a range tombstone or an error, RocksDB's iterator reads the rest of the range.
+
+These rows are exported instead, several ranges at a time:
+
+- Replicas of up to 64 MiB, files below 1.5 MiB, and everything once the source has had to delete its [checkpoint](../../docs/operating/disk-space.md#long-readers).
+- A page with rows of a chunk that has moved away, until a compaction has removed them, or with more changes than rows.
+- A page that the recipient's store has refused for 5 s. It refuses a base during a compaction of that range, and until it has removed the range's earlier rows.

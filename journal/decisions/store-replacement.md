@@ -83,3 +83,36 @@ An offer can now have one of four purposes (`SnapshotReceiver.Purpose`). `ADVANC
 - Store replacement was first simulated by changing `WrongDisks.corruptDisk` and `damageBlocks`, so existing seeds ran other faults than before. A model that reviewed the changed tests objected. Both are as in
   0.5.0 again. `CORRUPT_STORES` and `SHARED_FILE_DAMAGE` are additional faults of seeds 501 to 1,000 of each thousand; one more kind in every seed would have shifted all draws.
 - `SnapshotTest` runs 10 simulated ms after a removal before it counts keys, because the `removed` checkpoint stays until the log's sync.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/operating/scrub.md) has the outline.
+
+All replicas of a node share one log and one state store, so damage to a common file cannot be repaired one replica at a time.
+The node then restarts itself with empty stores, under the same process id, and rebuilds all its replicas. It keeps the damaged stores until its peers have shown that they hold everything in them. Until the damaged stores are discarded a server counts as
+lost, so its replicas are also [rebuilt elsewhere](../../docs/concepts/placement.md#replicas) if there is room.
+
+| Damage in | The restart comes | The damaged stores are discarded |
+|---|---|---|
+| A running server's newest table files (level 0), or its own records | When every other voter of its shards has read all its rows without damage. Until then it routes, votes and answers `salvage`, but serves no row. | At the restart |
+| A log, a coordinator's store, or a store that does not open. Also a missing or emptied log segment, manifest or `CURRENT`, a truncated segment, a manifest that has lost the record of an ingestion, a missing sync marker, and a state that is older than its log's first entry. | At once. The stores move to `damaged/` in the data directory. | When one replica of each group has applied every entry of theirs that can have committed, and has read all its rows without damage. Until then the node acknowledges new entries, but fetches no rows. |
+
+The node asks its peers once more just before it discards the stores. It keeps them in `discarded/` until all its replicas are rebuilt, if the free space is twice their size, and stays above 2.5 reserves.
+If the peers fail meanwhile, stop the node, and replace its `log/` and `state/` by those in `discarded/`.
+
+The node reads the last committed entry of each group from `damaged/`, also from behind a damaged record, and never recovers from logs that lack it. So a group with a second wrong disk
+waits, and `status` names the nodes that keep `damaged/`.
+
+The later entries of that log may have been acknowledged too. So the node helps its group only if a peer's log is at least as up to date, or if enough peers have recovered without it or were shut down cleanly.
+Only the second case applies if a record after the group's last readable entry is lost, or the [sync marker](../../docs/reference/formats.md#segmented-log) is missing. So a group of three can wait although only one disk is damaged, if another replica has
+crashed too, as in a power cut, or is a coordinator that has restarted. Check that the others run on their latest disks; `recover --trust-disks` then loses nothing.
+
+| While a group waits | Result |
+|---|---|
+| The files are readable again, as after an outage of shared storage | A node that has received no entry of any group checks them every 15 s, and restarts with them. On any other, stop the node, replace its `log/` and `state/` by those in `damaged/`, remove `damaged/`, and start it. |
+| `recover --trust-disks`, and a running replica has those committed entries | The group goes on. `damaged/` is renamed to `damaged-TIME/` and never deleted, because it may hold later writes. Delete it yourself; the rebuilds may need its space. |
+| `recover --trust-disks`, and none has them | It is refused, with exit 3. To give up those writes, stop each such node, move `damaged/` out of its data directory, start it, and repeat the command. |
+
+`damaged/` is renamed in the same way if the node finds that its group went on without those entries, through `recover` or a restore of volumes.
+
+A log write that fails is repeated on new blocks. If it goes on failing, the disk counts as [hung](../../docs/concepts/placement.md#replicas).

@@ -48,3 +48,36 @@ that one replica receives, the donor's share included, in three rounds after the
 On the machines of `dense`, with TLS, a recipient's whole process took 7.1 CPU-seconds a GiB without users, and 9 to 13 with them. The target of 5 is missed.
 
 `RandomTransferTest` passed 1,500 seeds of loss, duplication, reordering, cut links, restarts, full and stalled disks, and lost, torn and corrupt files.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/internals/transfers.md) has the outline.
+
+### The path of a byte
+
+1. A replica of the donor reads rows, takes their count and digest, and writes a table file into memory.
+2. It takes the file's checksum, decodes the file, compares the rows with the digest, and checks the index against the blocks. A file that differs is discarded.
+3. Each recipient pulls the file in pieces of up to 256 KiB, and writes it with direct I/O, which the file system must support.
+4. It reads the file back from its disk, and compares the checksum. Only then may the file be ingested. If that fails, the rows are sent again.
+
+All of that runs on threads of low priority. The thread that serves users sees only that a fetch began and how it ended.
+
+### Fetching a file
+
+A node fetches from the first of its sources that works. It serves every file that it holds or is still receiving, so a shard's replicas form a chain.
+Files that restore a replica go first, then relayed ones, then the oldest.
+
+| Event | Result |
+|---|---|
+| The file does not fit, with 2.5 [reserves](../../docs/operating/disk-space.md) left over (0.5 for a rebuild's file) | The fetch is refused before it starts |
+| A request or piece is lost | It is requested again after 0.4 s plus three round trips |
+| The source disconnects | The fetch resumes at the next source after one round trip, from the same offset |
+| The source's backlog exceeds 250 ms, and another's is under half of that | The fetch continues there, because a pair of machines can be slower than either |
+| The source is silent, or lacks the next bytes | The same, after 1 s |
+| The checksum differs | The fetch fails. A follower tries its next source; otherwise the rows are exported again. |
+| No source has the file; none supplies anything | The fetch fails after 1 s; after 10 s, unless a source that answers waits for its `--server-rate` |
+| The node restarts | Its exports and arriving files are gone |
+
+A file of a copy takes as many rows as made 16 MiB in the shard's last export: at most 96 MiB of them, and fewer if that would take over 2.5 s. Rows that compress worse than those before them make a larger file.
+
+A node holds one file for each export in progress (8, or up to 10 with as many cores, and as many again for other leaders), 48 MiB of requested pieces, and 32 MiB of recent ones for the next node of a chain.

@@ -59,3 +59,44 @@ checked against the new `ca.crt`, so that the removal of a CA also ends the conn
 
 `CredentialRotationTest` rotates passwords, certificates and the CA beside counters that must advance by exactly 1. Ten or eleven variants each of `user.password`, `ca.crt` and `node.key`, with a BOM, CRLF and the like,
 gave the same result, except that an empty file, and a key with trailing spaces on its lines, are refused by name.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/operating/security.md) has the outline.
+
+### What a removal guarantees
+
+`user remove` returns once every reachable node refuses the user, and closes its RESP and Java connections. HTTP checks each request. A job that the user began
+goes on until it is aborted.
+
+Every node stores the users, so logins work without the coordinators, also after a restart. The price is that a node which is cut off
+keeps the earlier users until it hears from the coordinators, or, after its start, from a server. The command names such nodes in a warning.
+The coordinators check the credential of each command and query again, and answer `retryable` if it has ended, so such a node cannot bring a user back. Until it has the change, it
+still serves that user the rows that it can reach, and the [requests to one node](../../docs/reference/http-api.md#requests-to-one-node). Stop it if that matters.
+
+[`recover --coordinators`](../../docs/operating/coordinator-recovery.md) takes the users from the servers. A [restore of volumes](../../docs/operating/snapshots.md) brings back the users
+of that time, and the credential files that were retired since. Both list them, so that you can remove again whoever had left. A backup repository holds no users.
+
+| Limit | Value |
+|---|---|
+| Users | 1,000 |
+| Valid passwords of one user | 8 |
+| A name | 1 to 48 letters, digits, `.`, `_` or `-` |
+
+### The audit log
+
+```sh
+shardfence audit --since 2027-01-10T14:00:00Z --until 2027-01-10T15:00:00Z --user ada
+```
+
+The node that receives a command derives its caller from the credential: `ada@10.0.0.7` for a user, and `operator.token/root@10.0.0.7` for a shared file, where
+`root` is only the client's claim.
+
+| Record | Written |
+|---|---|
+| Every operator command and job, with its outcome | In the same step as the command |
+| `local_command`: `export`, `import`, `snapshot`, and a `backup prune` that is no job | By the CLI as it begins, if it has a cluster file. Without a coordinator quorum it warns, and goes on. |
+| `reload_credentials` | By each node |
+| `failed_logins`: counts by protocol, host and claimed name | By each node, within a second, and also to its log. After 30 records in a row, it writes one every 30 minutes, with up to 16 sources and a count of the rest. |
+
+Reads and writes of rows are not recorded, and neither are failed TLS handshakes.

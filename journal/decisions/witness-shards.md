@@ -34,3 +34,25 @@ change that is lost, which promise 9 forbids. So the check stays: it protects Ra
 
 **Tests.** `WitnessShardsTest`, of which six cases fail if `isWitnessed` always holds; `SoleCoordinatorTest`; `witnesses.pml`, whose two searches have 40,478 and 91,870 states, with three races.
 The model is a file of its own, because it takes the fence of `rollback.pml` as given, and so needs no terms.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/internals/rollback.md) has the outline.
+
+A stop of an idle cluster concerns no shard, so only the coordinators' log would record it, and a rollback would erase it without a trace. Therefore up to nine shards, the **witness
+shards**, also log every stop, start and abort, and the command is acknowledged only when a majority of them has done so. Any two majorities share a shard, and that shard refuses a directive which lacks a decision that it has logged. Coordinators that
+have lost an acknowledged command are thus never accepted by a majority again.
+
+| Action | Waits until a majority of the witness shards has logged |
+|---|---|
+| The reply to `stop`, `start` or `abort`, unless it is a refusal. A retry waits again. | A directive that includes this attempt |
+| The same outcome in `outcome`, and `acknowledged` of a hold in `status` | A directive of the present leader that includes the command |
+| Opening, freezing or committing a move, and a split | Any directive of the present leader |
+| The promotion of a second coordinator | A directive that includes its addition |
+
+The wait is one shard commit, and runs in parallel with the stop's wait for committed moves. While most witness shards lack a quorum, the hold is in force, but the reply is `retryable` and names the missing shards.
+
+The first leader chooses the set, and it never changes. A new cluster spreads it over its servers, and an upgraded one takes its nine lowest shard ids. `status` lists it.
+A retired witness shard is still repaired, and counts for `health`.
+
+If the coordinators and most witness shards are all rolled back, that is a restore of the whole cluster, and the stop is lost with it.

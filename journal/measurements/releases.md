@@ -82,3 +82,110 @@ about 1,000 MiB. Their processors and their tunnelled network vary in speed, and
 | Three of four servers lose their power, twice, during reshards and a rebuild | Every row and acknowledged write read back. The rebuild went on from its checkpoint. |
 | 2 GiB of JSON payments, on one machine, with 0.3.0 | 0.24 bytes on disk for each byte, with the log (at ZSTD level 1; the level in use makes tables 30% larger) |
 | 13,500 copies of 1 MiB, over the same bytes written directly (`StateStoreBenchmark copies` and `direct`) | 1.46 times the files, and the same CPU time for overwrites and for reads |
+
+## Backups of 0.5.0
+
+A development build of 0.5.0 on the [`dense` layout](../../docs/reference/bench.md#full-chunks): 12 virtual machines of 4 cores with TLS, and 8 GiB of incompressible rows of 1 KiB, at first on six of them.
+The repository is SeaweedFS on one more machine, to which `curl` on all servers writes 230 to 280 MiB/s, and from which it reads 320 to 400.
+64 clients each write one row at a time, about 5,000 a second in all. Each figure is one run, and includes the start of the command.
+
+| Command | Time | Hold, ms | Write p99 before, ms | During | Longest write | Size |
+|---|---|---|---|---|---|---|
+| Full backup | 73 s, 112 MiB/s | 281 | 24 | 31 | 73 | |
+| Incremental, after 4.7% of the rows changed | 19 s | 183 | 23 | 25 | 55 | 4.2% |
+| `backup --output` | 66 s, 122 MiB/s | 188 | 22 | 33 | 81 | |
+| Full, during a rebalance; a server is killed | 62 s, 131 MiB/s | 254 | 33 | 45 | 424 | |
+| Two incremental ones, during reshards, with that server dead | 37 and 29 s | 204, 201 | 30, 43 | 34, 45 | 126, 154 | 3.3%, 3.5% |
+| 400 shards, 1.8 million chunks and few rows: three full backups | 9 to 13 s | 305 to 413 | 28 to 30 | 35 to 42 | 75 to 141 | |
+| The same: `backup --output` | 4 s | 281 | 29 | 65 | 400 | |
+
+During the three backups with moves, the coordinator's leader also changed about every 5 s. Each of them was restored into 8 shards on the same machines, in
+48 to 50 s (about 165 MiB/s), and then held exactly the clients' writes up to one instant. `export --key` took 2 s.
+
+## Transfers of 0.5.0
+
+Development builds of 0.5.0 ran the [`dense` workloads](../../docs/reference/bench.md#full-chunks) on virtual machines with TLS, default settings and incompressible rows. Each figure is one run, and every run passed its checks.
+The machines lose processor time to their neighbours, so the p99 when stopped differs between runs. [The journal](../decisions/slow-pairs.md) has the bottlenecks.
+The present version has [slower writes](../../docs/performance.md#one-build-against-another), and was not measured on these machines.
+
+| 12 servers of 4 cores, 6,000 writes/s | MiB/s into each recipient | Target | Write p99 in ms: stopped | Moving |
+|---|---|---|---|---|
+| A rebalance | 118, 129, 168, 144 | 110 | 25, 18, 19, 14 | 46, 35, 36, 32 |
+| Disks capped at 60 MiB/s | 34 | 40 | 19 | 21 |
+| Links capped at 300 Mbit/s | 27 | 24 | 41 | 78 |
+| On 12 noisier machines: a rebalance | 84 | 110 | 41 | 60 |
+| A reshard, whose dry run was 9% too short | 78 | 110 | 41 | 60 |
+| A rebalance with a stop every 4 s, and leader changes | 79 | | 41 | 48 |
+| A rebalance without load | 147 | 130 | | |
+
+Without a cap, a recipient spends 5 to 9 CPU-seconds for each GiB, and writes each byte 1.0 to 1.2 times.
+
+| `--latency-budget`, on the first 12 servers | MiB/s into each recipient | Write p99 in ms: stopped | Moving |
+|---|---|---|---|
+| 1 ms | 57 | 14 | 20 |
+| 2.5 ms | 132 | 19 | 26 |
+| 5 ms, the default | 168, 144 | 19, 14 | 36, 32 |
+| `unlimited` | 131 | 15 | 89 |
+
+400 one-core servers rebalanced 134 GiB under 60,000 writes a second, with 250 moves at once. The latency is that of one of ten loaders, and was 41 ms when stopped.
+
+| Part of the rebalance | MiB/s, against a target of 1,500 | Write p99 in ms |
+|---|---|---|
+| The first 52 s | 1,242 | 62 |
+| The next 35 s, with stops and leader changes | 1,037 | 61 |
+| All of it: 96% in two minutes, and the rest in one | About 750 | |
+
+## Simulated failover of 0.6.1
+
+These are simulated times from the fault until the next coordinator leader has committed, as median / p99 of 500 runs. A round trip and a log commit each take 0.2 to 1 ms.
+They are the `ADAPTIVE` rows of `FailureDetectionScenario.main` in the module's tests, at version 0.6.1.
+
+| Conditions | Step-down | `kill -9` | Silent leader | False elections in 5 h |
+|---|---|---|---|---|
+| Quiet | 3 / 5 ms | 3 / 5 ms | 348 / 372 ms | 0 |
+| Pauses up to 250 ms, disk stalls of 300 ms | 3 / 31 ms | 3 / 189 ms | 368 / 574 ms | 0 |
+| Pauses up to 600 ms, disk stalls of 300 ms | 3 / 83 ms | 3 / 440 ms | 683 / 1,407 ms | 54 |
+| 200 ms round trip, 1% loss | 713 / 1,391 ms | 871 / 2,106 ms | 2,037 / 3,679 ms | 0 |
+
+## Storage at 280 GiB a shard
+
+The journal has [runs of 0.5.0](releases.md#storage) with up to 12 GiB on a server of 4 GiB of memory, which started in 3.8 to 6.4 s.
+
+**At 280 GiB a shard,** or 840 GiB a server, which is computed and not measured:
+
+| | Estimate |
+|---|---|
+| Start, and the outage of an upgrade from 0.3.0 | About 40,000 files are listed, and no row is read. The mean outage grew by 0.3 s over 11 GiB, which is within its noise. If that growth is real, it gives 27 s. |
+| Memory | The budget, plus the JVM's own. Indexes take about 1.5 GiB and filters 0.1 GiB, so a budget of 8 GiB holds them. |
+| A read that misses the cache | One disk read, as at 12 GiB, if its file is open and its index cached. About five if neither is; 16,384 files stay open. |
+
+## Loads of a development build of 0.7.0
+
+Six just-started servers on one machine of 32 cores, with JSON rows and without TLS or users: the `import` and `restore` steps of [`scripts/measure-jobs`](../../docs/performance.md#jobs), without its updates in between.
+Each figure is one run, and includes the start of the command. Bytes written are those of all replicas and logs on the nodes, for each byte of keys and values.
+
+| Job | Rows, MiB | MiB/s | CPU-s/GiB: nodes | Command | Bytes written |
+|---|---|---|---|---|---|
+| Restore | 800 | 242 | 43 | 5.8 | 0.80 |
+| Restore | 4,000 | 534 | 30 | 1.4 | 0.80 |
+| Import, into three of the servers | 800 | 87 | 59 | 69 | 0.80 |
+| Import, into three of the servers | 4,000 | 183 | 39 | 40 | 0.80 |
+
+## Copysets of a development build of 0.7.0
+
+`CopysetsTest` runs real coordinators against fake servers in three zones. These are its results with `-Dshardfence.copysets.servers=400`, so with 4,000 shards. Sources are the leaders of the moved shards.
+
+| Change | Sources | Recipients | Replicas copied; least possible | Chunk moves, in replicas | Copysets of a server: mean, most |
+|---|---|---|---|---|---|
+| None | | | | 0 | 9.7, 10 |
+| One server dies | 16 | 30 | 30; 30 | 0 | 9.8, 13 |
+| 40 servers are added | 400 | 40 | 1,080; 1,080 | 0 | 12.0, 26 |
+| 40 servers are removed | 303 | 360 | 1,233; 1,200 | 0 | 12.0, 15 |
+
+Placing 10,000 shards on 1,000 servers takes 0.25 s.
+
+The journal has [runs of 0.5.0](releases.md#placement-and-repair) on random clusters, and of repairs on virtual machines.
+
+## The simulation campaign of 0.6.2
+
+Seeds 4,000,001 to 4,100,000 ran with the simulated code of version 0.6.2, liveness included, and every probe was hit. All pass but 4,058,001, in which the liveness phase [waits for a removed node](../decisions/final-check-0.6.2.md#the-failures). One seed of an earlier campaign [exceeded the limit on wrong disks](../bugs/consensus-9.md).

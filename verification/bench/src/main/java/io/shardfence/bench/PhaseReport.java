@@ -12,7 +12,7 @@ import java.util.Map;
  * @param unprovokedCoordinatorElections terms that no injected fault accounts for
  * @param shardElections the elections that the servers counted, or -1 if it could not be read from all of them
  * @param cpuCores the mean cores in use by role, on a local cluster
- * @param figures the figures of a workload with preloaded rows, which docs/reference/bench.md defines
+ * @param figures the figures of a workload with preloaded rows, which verification/bench/README.md defines
  */
 record PhaseReport(
         String name,

@@ -15,7 +15,7 @@ import javax.crypto.Mac;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 
-/** Compresses, encrypts and checksums one message, and binds it to its file and offset. See docs/reference/formats.md. */
+/** Compresses, encrypts and checksums one message, and binds it to its file and offset. See runtime/backup/README.md. */
 final class BlobCodec {
     static final byte VERSION = 1;
 

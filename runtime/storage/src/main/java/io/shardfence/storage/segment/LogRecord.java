@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/** One record of a segment file. docs/reference/formats.md gives the layout. */
+/** One record of a segment file. runtime/storage/README.md gives the layout. */
 record LogRecord(Type type, int group, long index, long term, ByteString payload) {
     static final int HEADER_BYTES = 29;
 

@@ -21,7 +21,7 @@ import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 import org.slf4j.LoggerFactory;
 
-/** The {@link VersionMarks} of each range, in a file of its own. A mark is the highest number of a table file. See docs/reference/formats.md. */
+/** The {@link VersionMarks} of each range, in a file of its own. A mark is the highest number of a table file. See runtime/storage/README.md. */
 public final class MarkFiles {
     private static final HexFormat HEX = HexFormat.of();
 

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The value of the empty key, which lists the {@code DeletedRanges}. See docs/reference/formats.md. */
+/** The value of the empty key, which lists the {@code DeletedRanges}. See runtime/storage/README.md. */
 public final class StoreRecord {
     public static final byte[] KEY = {};
 

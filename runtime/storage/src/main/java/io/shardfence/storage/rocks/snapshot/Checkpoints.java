@@ -38,7 +38,7 @@ public final class Checkpoints {
 
     private static final Logger LOG = LoggerFactory.getLogger(Checkpoints.class);
 
-    /** Written last and deleted first. See docs/reference/formats.md. */
+    /** Written last and deleted first. See runtime/storage/README.md. */
     private static final String DESCRIPTION_FILE = "DESCRIPTION";
 
     private static final String FORMAT_VERSION = "1";
