@@ -61,7 +61,7 @@ Figures are of 0.5.0, unless they name another version.
 
 ## Missed targets
 
-[Transfers](../docs/internals/transfers.md#measured) and [benchmarks](../docs/performance.md) have the figures, and [slow-pairs.md](decisions/slow-pairs.md) the bottlenecks.
+[Transfers](measurements/releases.md#transfers-of-050) and [benchmarks](../docs/performance.md) have the figures, and [slow-pairs.md](decisions/slow-pairs.md) the bottlenecks.
 
 These are of 0.7.0:
 

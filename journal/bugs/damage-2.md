@@ -6,7 +6,7 @@
 
 **Cause.** The only evidence that a record had been synced was a later batch in the same file, which a truncation removes too.
 
-**Fix.** The sync marker has [contents](../../docs/reference/formats.md#segmented-log), and the log says that the marker exists.
+**Fix.** The sync marker has [contents](../../runtime/storage/README.md#segmented-log), and the log says that the marker exists.
 
 | Evidence | Detects | Durable |
 |---|---|---|

@@ -96,7 +96,7 @@ These are the cases and constants of the design as built for 0.7.0. [The manual]
 ### `backup --output DIR`
 
 Takes the same [cut](../../docs/operating/backup.md#the-cut) under the same short hold, then downloads one uncompressed, unencrypted file for each shard, up to 64 at a time,
-and verifies them. [`restore DIR`](../../docs/operating/backup.md#restore) loads them. All rows pass through this one process. The servers read them under the [pacer](../../docs/internals/transfers.md).
+and verifies them. [`restore DIR`](../../docs/operating/restore.md) loads them. All rows pass through this one process. The servers read them under the [pacer](../../docs/internals/transfers.md).
 
 | Event | Result |
 |---|---|

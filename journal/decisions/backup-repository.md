@@ -126,4 +126,4 @@ The cluster records the 32 locations that it used last. It knows none from befor
 
 Backups are compressed with Zstandard. To encrypt them with AES-256-GCM, create a key with `head -c 32 /dev/urandom`, and give every command
 `--key-file FILE` or `SHARDFENCE_KEY_FILE`, from the first backup on. **Without the key nothing can be restored.** In a cluster with credentials,
-the backup that creates a repository exits 2 unless it has a key or `--unencrypted`. The servers hold a derived key in memory while they work. To change the key, begin a new repository. [Formats](../../docs/reference/formats.md#backup-repository-version-1) describes the files.
+the backup that creates a repository exits 2 unless it has a key or `--unencrypted`. The servers hold a derived key in memory while they work. To change the key, begin a new repository. [Formats](../../runtime/backup/README.md) describes the files.

@@ -47,6 +47,6 @@ needs neither, finds deletes, and is indifferent to moves.
 
 These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/internals/copies.md) has the outline.
 
-A write does not read the row that it replaces, so sizes come from a sample of each chunk's rows. A row counts as its key and its [stored value](../../docs/reference/formats.md#rows) plus 8 bytes,
+A write does not read the row that it replaces, so sizes come from a sample of each chunk's rows. A row counts as its key and its [stored value](../../runtime/storage/README.md#rows) plus 8 bytes,
 before compression. A chunk of few rows is counted exactly: up to 512 rows, or 58 on a shard of 4,500 chunks. For a larger one the error
 is about 6% and 16%, and for a shard it shrinks with the square root of its chunk count.

@@ -31,7 +31,7 @@ So the bound is on the mean, which alone decides the risk:
 - Above a mean of 12, the recipient may exceed its count by 15%, and a move for evenness splits a group only for that gain.
 - Donors that stay at or above their share give first, so that none needs a replica back.
 
-[Placement](../../docs/concepts/placement.md#measured) has the results at 400 servers. These three rules were measured only together. Without them and without groups, the same repair
+[Placement](../measurements/releases.md#copysets-of-a-development-build-of-070) has the results at 400 servers. These three rules were measured only together. Without them and without groups, the same repair
 had 30 sources instead of 16 and left 30.1 copysets instead of 9.8. The same growth copied equally many replicas, and left 27.3 copysets instead of 12.0.
 
 With 60 servers, seven rounds of one failure and one added server took the mean from 9.7 to 12 in two rounds, and it then stayed between 11.9 and 12.6. The price is in the repairs: above 12 they copied 35 to 46 replicas for 30 lost ones, because

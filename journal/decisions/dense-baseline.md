@@ -8,7 +8,7 @@ The `dense` workload does, and this file records commit dbdb1c3 on it, what the 
 Twelve virtual machines with 4 AMD EPYC cores, 16 GiB and their own ext4 disk, three of which also ran a coordinator, and a driver with 8 cores.
 They talk through a user-space tunnel with a round trip of 2 to 3 ms, and over TLS. Steal time was 20 to 90% of one core on the worst machine.
 8 GiB of incompressible 1 KiB rows in 240 chunks began on six servers. The load was 6,000 writes and 600 reads a second over RESP.
-[Benchmarks](../../docs/reference/bench.md#full-chunks) has the commands and defines the figures.
+[Benchmarks](../../verification/bench/README.md#full-chunks) has the commands and defines the figures.
 
 | Run | Machines | Rows | Phases |
 |---|---|---|---|

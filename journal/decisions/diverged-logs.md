@@ -54,7 +54,7 @@ After a restore of [volume snapshots](../../docs/operating/snapshots.md#volume-s
 the same terms and indexes, and the two logs have **diverged**. When the late replica returns, plain Raft could take its log for the better one.
 
 The rule is that the log which has answered a client since then wins, even if the other has the higher term or is longer. The late replica keeps its old rows in
-[`diverged/`](../../docs/reference/formats.md#data-directory-version-8), logs a warning, and is rebuilt. It does not vote meanwhile. These mechanisms enforce the rule:
+[`diverged/`](../../runtime/storage/README.md#files), logs a warning, and is rebuilt. It does not vote meanwhile. These mechanisms enforce the rule:
 
 1. An entry stores its term as a **leadership id**: the term and 32 random bits. Two logs match only if these ids are equal, so a reused term is noticed.
 2. A leader that may be resuming without a later replica first writes a **branch** entry, and then an entry which says that the branch is committed. It serves only after the second has committed, so a quorum knows the

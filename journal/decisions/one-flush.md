@@ -18,7 +18,7 @@ torn-1 had rejected slots because a start cannot tell whether the last commit wa
 
 ## Design
 
-[The format](../../docs/reference/formats.md#segmented-log) has the rules. These parts were not obvious.
+[The format](../../runtime/storage/README.md#segmented-log) has the rules. These parts were not obvious.
 
 - **The proof of completion costs no flush.** After its sync a commit writes the other slot, which the next commit overwrites anyway. So damage to the last commit is detected after any kill, and after a power failure unless it came
   within the kernel's writeback delay. An empty commit on an idle log would have needed a timer, and could have delayed the next commit.

@@ -65,7 +65,7 @@ that names the restore, and no chunk moves. That **fence** lasts across any inte
 | `abort JOB` | The load stops, and the command exits 3. |
 | The disks of a shard are rolled back | The shard loads its rows again. If those of the coordinators are too, the command exits 75. |
 
-After any of these failures the restore stays unfinished and fenced, until you repeat the command or [give it up](../../docs/operating/backup.md#giving-up-a-restore).
+After any of these failures the restore stays unfinished and fenced, until you repeat the command or [give it up](../../docs/operating/restore.md#giving-up-a-restore).
 
 | The cluster | Result |
 |---|---|

@@ -119,7 +119,7 @@ The ratio was 0.33 on a busy machine, with windows of 57 to 65 ms, so up to half
 These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/internals/architecture.md) has the outline.
 
 One thread in each process, the logic thread, runs all shards and the sockets to other nodes and to Java clients. The logic reaches time, randomness, network and storage only through the
-interfaces in `io.shardfence.protocol.env`, which the [simulator](../../docs/internals/simulation.md) replaces. All groups in a process share one [Raft log](../../docs/reference/formats.md#segmented-log), whose
+interfaces in `io.shardfence.protocol.env`, which the [simulator](../../docs/internals/simulation.md) replaces. All groups in a process share one [Raft log](../../runtime/storage/README.md#segmented-log), whose
 group commit takes one fsync, or two for a group below three replicas, and one [RocksDB database](../../docs/internals/storage.md). Other threads do their I/O and plan the placement of replicas, and a second event loop carries table files. A `SET` reads nothing. Whatever another entry
 reads is fetched before it is applied, while only its own shard pauses. A follower collects committed entries for 40 ms before it applies them.
 Beyond a few cached lookups in each turn, reader threads fetch the rows. Control, data, bulk and table traffic have separate connections.

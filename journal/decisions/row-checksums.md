@@ -68,7 +68,7 @@ A stored row grows by 16 bytes in a cluster that had never backed up to a reposi
 
 These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/operating/scrub.md) has the outline.
 
-The router or Java client computes a CRC-32C of each operation's position, key and value. A write stores it [with its row](../../docs/reference/formats.md#rows).
+The router or Java client computes a CRC-32C of each operation's position, key and value. A write stores it [with its row](../../runtime/storage/README.md#rows).
 
 | Who checks | A mismatch |
 |---|---|

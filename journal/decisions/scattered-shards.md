@@ -26,7 +26,7 @@ Scattering also [costs packets](peak-writes.md), so at most one replica for ever
 
 ## Measured
 
-The target of 600 MiB/s is missed; [placement](../../docs/concepts/placement.md#measured) has the runs. With 36 shards the nine rebuilds together reached 190 MiB/s, and the last three then took half of the time, at 15 MiB/s each.
+The target of 600 MiB/s is missed; [placement](../measurements/releases.md#copysets-of-a-development-build-of-070) has the runs. With 36 shards the nine rebuilds together reached 190 MiB/s, and the last three then took half of the time, at 15 MiB/s each.
 Without writes or a latency budget the peak was 284 MiB/s. The limiting resource was not established. 0.4.0 rebuilt 2.3 GiB at 130 MiB/s in a similar run, when the same links measured 155 MiB/s instead of 109,
 and took 95 s instead of 59 on the unequal disks.
 

@@ -104,7 +104,7 @@ The node reads the last committed entry of each group from `damaged/`, also from
 waits, and `status` names the nodes that keep `damaged/`.
 
 The later entries of that log may have been acknowledged too. So the node helps its group only if a peer's log is at least as up to date, or if enough peers have recovered without it or were shut down cleanly.
-Only the second case applies if a record after the group's last readable entry is lost, or the [sync marker](../../docs/reference/formats.md#segmented-log) is missing. So a group of three can wait although only one disk is damaged, if another replica has
+Only the second case applies if a record after the group's last readable entry is lost, or the [sync marker](../../runtime/storage/README.md#segmented-log) is missing. So a group of three can wait although only one disk is damaged, if another replica has
 crashed too, as in a power cut, or is a coordinator that has restarted. Check that the others run on their latest disks; `recover --trust-disks` then loses nothing.
 
 | While a group waits | Result |

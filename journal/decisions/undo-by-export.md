@@ -43,7 +43,7 @@ These are the cases and constants of the design as built for 0.7.0. [The manual]
 | `--key KEY`, `--key-base64 KEY`, `--range A..B` | Limits either to one row or to some positions. No such row gives an empty file. A live export then needs only the shards that own the selection, and lists those that do not answer within 5 s in a warning and in `silent_shards`. |
 | `--keys-file FILE` | Limits either to the keys in a text file of up to a million lines and 32 MiB. Each line that is not empty is one key, spaces included. `missing_count` counts the keys without a row. A live export needs the shards from the first of their positions to the last. |
 | `--prefix P` | Limits either to the keys that begin with P. If P contains a whole `{tag}`, only that tag is read, and otherwise every key. |
-| `import FILE... [--overwrite]` | [Loads such files](../../docs/operating/backup.md#import) into a live cluster. |
+| `import FILE... [--overwrite]` | [Loads such files](../../docs/operating/export-import.md#import) into a live cluster. |
 
 A long command could outlive a restore of volumes or a recreation of the cluster, and combine rows from before and after it. So each reply names the last log entry that its shard had applied.
 At their end, a live `export`, an `import` by ordinary writes and `snapshot` ask the leader of every shard that has replied whether its log still contains those entries. If it does not, or does not answer within `--timeout`,

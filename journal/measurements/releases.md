@@ -64,7 +64,7 @@ At 999 servers a plan takes up to a second of a background thread, and no stop w
 
 ## Storage
 
-The figures are from development builds of 0.5.0, unless a row names another version. The first table has single runs of [`bench --workload beyond-memory`](../../docs/reference/bench.md#full-chunks), at lower rates, on three virtual machines with one core and 4 GiB. Each held every row, with the default budget of
+The figures are from development builds of 0.5.0, unless a row names another version. The first table has single runs of [`bench --workload beyond-memory`](../../verification/bench/README.md#full-chunks), at lower rates, on three virtual machines with one core and 4 GiB. Each held every row, with the default budget of
 about 1,000 MiB. Their processors and their tunnelled network vary in speed, and dominate the times.
 
 | On each server | 1.2 GiB of rows | 12 GiB |
@@ -85,7 +85,7 @@ about 1,000 MiB. Their processors and their tunnelled network vary in speed, and
 
 ## Backups of 0.5.0
 
-A development build of 0.5.0 on the [`dense` layout](../../docs/reference/bench.md#full-chunks): 12 virtual machines of 4 cores with TLS, and 8 GiB of incompressible rows of 1 KiB, at first on six of them.
+A development build of 0.5.0 on the [`dense` layout](../../verification/bench/README.md#full-chunks): 12 virtual machines of 4 cores with TLS, and 8 GiB of incompressible rows of 1 KiB, at first on six of them.
 The repository is SeaweedFS on one more machine, to which `curl` on all servers writes 230 to 280 MiB/s, and from which it reads 320 to 400.
 64 clients each write one row at a time, about 5,000 a second in all. Each figure is one run, and includes the start of the command.
 
@@ -104,7 +104,7 @@ During the three backups with moves, the coordinator's leader also changed about
 
 ## Transfers of 0.5.0
 
-Development builds of 0.5.0 ran the [`dense` workloads](../../docs/reference/bench.md#full-chunks) on virtual machines with TLS, default settings and incompressible rows. Each figure is one run, and every run passed its checks.
+Development builds of 0.5.0 ran the [`dense` workloads](../../verification/bench/README.md#full-chunks) on virtual machines with TLS, default settings and incompressible rows. Each figure is one run, and every run passed its checks.
 The machines lose processor time to their neighbours, so the p99 when stopped differs between runs. [The journal](../decisions/slow-pairs.md) has the bottlenecks.
 The present version has [slower writes](../../docs/performance.md#one-build-against-another), and was not measured on these machines.
 

@@ -3,7 +3,7 @@
 The [`archive` workload](../../docs/reference/bench.md#workloads), scaled with the cluster: for each shard 4,500 chunks, 150 writes a second, 0.625 move
 slots and 3.3 MiB in large chunks. Every history on this page passed the checker. In the runs of this table no read or write failed.
 
-**The figures from real machines on this page are of version 0.2.0, or of 0.1.0 where stated.** They predate the present store, copies and pacer. [Transfers](../../docs/internals/transfers.md#measured) has a later rate of moves on 400 servers.
+**The figures from real machines on this page are of version 0.2.0, or of 0.1.0 where stated.** They predate the present store, copies and pacer. [Transfers](releases.md#transfers-of-050) has a later rate of moves on 400 servers.
 
 ![Time to safe by cluster size and fault](scaling.svg)
 

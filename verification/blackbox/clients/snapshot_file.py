@@ -1,4 +1,4 @@
-"""Reads version 2 of the snapshot format in docs/operating/snapshots.md. Checksums are left to `verify`."""
+"""Reads version 2 of the snapshot format in docs/reference/formats.md. Checksums are left to `verify`."""
 
 import struct
 from collections.abc import Iterator

@@ -13,7 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The layout of a snapshot file, which docs/operating/snapshots.md describes. All integers are big-endian. */
+/** The layout of a snapshot file, which docs/reference/formats.md describes. All integers are big-endian. */
 final class SnapshotFormat {
     static final ByteBuffer MAGIC =
             ByteBuffer.wrap("SFSNAPSH".getBytes(StandardCharsets.US_ASCII)).asReadOnlyBuffer();
