@@ -58,7 +58,11 @@ final class CassandraStore implements Store {
 
     @Override
     public void loadRows(int firstRow, int endRow) {
-        executeBatch(sessions.get(0), firstRow, endRow, row -> bindInsert(row, Rows.encodeValue(row, 0)));
+        executeBatch(
+                sessions.get(0),
+                firstRow,
+                endRow,
+                row -> bindInsert(row, scenario.rows().encodeValue(row, 0)));
     }
 
     @Override

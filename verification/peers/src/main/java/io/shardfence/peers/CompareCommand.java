@@ -33,6 +33,9 @@ public final class CompareCommand implements Callable<Integer> {
     @Option(names = "--rounds", defaultValue = "3", description = "How often each store runs.")
     private int roundCount;
 
+    @Option(names = "--rows", defaultValue = "random", description = "The values of 1 KiB: random or json.")
+    private Rows rows;
+
     @Option(names = "--rows-mib", defaultValue = "2048", description = "The size of all rows: a multiple of 256.")
     private int rowsMib;
 
@@ -52,7 +55,9 @@ public final class CompareCommand implements Callable<Integer> {
     boolean help;
 
     public static void main(String[] arguments) {
-        System.exit(new CommandLine(new CompareCommand()).execute(arguments));
+        System.exit(new CommandLine(new CompareCommand())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .execute(arguments));
     }
 
     static Path getCheckout() {
@@ -67,7 +72,7 @@ public final class CompareCommand implements Callable<Integer> {
         if (replicaCount < 1 || replicaCount > MAX_REPLICA_COUNT) {
             throw createUsageError("--replicas must be from 1 to " + MAX_REPLICA_COUNT + ", but is " + replicaCount);
         }
-        Scenario scenario = new Scenario(rowsMib, replicaCount, writeRate, basePort);
+        Scenario scenario = new Scenario(rows, rowsMib, replicaCount, writeRate, basePort);
         List<Function<Workspace, Store>> factories =
                 stores.stream().map(name -> findFactory(name, scenario)).toList();
         System.out.println(Scenario.Report.HEADER);

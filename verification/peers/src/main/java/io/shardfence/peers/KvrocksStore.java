@@ -63,7 +63,8 @@ final class KvrocksStore extends SlotStore {
             getClient(0)
                     .mset(IntStream.range(row, row + ROWS_PER_TAG)
                             .boxed()
-                            .flatMap(member -> Stream.of(encodeKey(member), Rows.encodeValue(member, 0)))
+                            .flatMap(member ->
+                                    Stream.of(encodeKey(member), scenario.rows().encodeValue(member, 0)))
                             .toArray(byte[][]::new));
         }
     }

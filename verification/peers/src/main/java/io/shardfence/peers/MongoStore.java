@@ -73,7 +73,8 @@ final class MongoStore implements Store {
         getRows()
                 .insertMany(
                         IntStream.range(firstRow, endRow)
-                                .mapToObj(row -> new Document(ID, row).append(VALUE, Rows.encodeValue(row, 0)))
+                                .mapToObj(row -> new Document(ID, row)
+                                        .append(VALUE, scenario.rows().encodeValue(row, 0)))
                                 .toList(),
                         new InsertManyOptions().ordered(false));
     }

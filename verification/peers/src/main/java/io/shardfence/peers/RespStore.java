@@ -18,7 +18,13 @@ abstract class RespStore implements Store {
     static final JedisClientConfig CLIENT_CONFIG =
             DefaultJedisClientConfig.builder().timeoutMillis(60_000).build();
 
+    final Scenario scenario;
+
     private final List<UnifiedJedis> clients = new ArrayList<>();
+
+    RespStore(Scenario scenario) {
+        this.scenario = scenario;
+    }
 
     /** Rows are spread over the clients that have been added. */
     void addClient(UnifiedJedis client) {
@@ -42,7 +48,10 @@ abstract class RespStore implements Store {
 
     @Override
     public void loadRows(int firstRow, int endRow) {
-        sendPipeline(firstRow, endRow, (pipeline, row) -> pipeline.set(encodeKey(row), Rows.encodeValue(row, 0)));
+        sendPipeline(
+                firstRow,
+                endRow,
+                (pipeline, row) -> pipeline.set(encodeKey(row), scenario.rows().encodeValue(row, 0)));
     }
 
     @Override

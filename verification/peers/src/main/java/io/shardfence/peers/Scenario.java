@@ -8,7 +8,7 @@ import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
 /** What every store goes through: load the rows, write to them, move some while writing, and read all of them back. */
-record Scenario(int rowsMib, int replicaCount, int writeRate, int basePort) {
+record Scenario(Rows rows, int rowsMib, int replicaCount, int writeRate, int basePort) {
     private static final Duration WARM_UP = Duration.ofSeconds(5);
     private static final Duration REFERENCE_PERIOD = Duration.ofSeconds(5);
     /** Long enough for the flushes and log writes that a move leaves behind to begin, but not for all compactions. */
@@ -69,7 +69,7 @@ record Scenario(int rowsMib, int replicaCount, int writeRate, int basePort) {
         forEachBatch(store::loadRows);
         store.finishLoad();
         waitUntilQuiet(workspace);
-        WriteHistory history = new WriteHistory();
+        WriteHistory history = new WriteHistory(rows);
         try (WriteLoad load = new WriteLoad(store, history, rowsMib * ROWS_PER_MIB, writeRate)) {
             writeFor(load, WARM_UP);
             Usage beforeReference = Usage.readUsage(workspace);

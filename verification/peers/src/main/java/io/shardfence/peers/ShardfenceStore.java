@@ -15,7 +15,6 @@ import redis.clients.jedis.RedisClient;
 final class ShardfenceStore extends RespStore {
     private static final ObjectMapper JSON = new ObjectMapper();
 
-    private final Scenario scenario;
     private final Workspace workspace;
     private final Path launcher;
     private final int chunkCount;
@@ -23,7 +22,7 @@ final class ShardfenceStore extends RespStore {
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
     ShardfenceStore(Scenario scenario, Workspace workspace, Path launcher) {
-        this.scenario = scenario;
+        super(scenario);
         this.workspace = workspace;
         this.launcher = launcher;
         chunkCount = scenario.rowsMib() / Rows.CHUNK_MIB;

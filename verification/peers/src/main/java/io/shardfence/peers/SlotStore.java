@@ -18,13 +18,12 @@ abstract class SlotStore extends RespStore {
     static final int LAST_SLOT = 16_383;
     static final int LAST_MOVED_SLOT = LAST_SLOT / 2;
 
-    final Scenario scenario;
     final Workspace workspace;
     /** Whether a write is acknowledged only after the primary's fsync. Neither store does that by default. */
     final boolean isSynced;
 
     SlotStore(Scenario scenario, Workspace workspace, boolean isSynced) {
-        this.scenario = scenario;
+        super(scenario);
         this.workspace = workspace;
         this.isSynced = isSynced;
     }

@@ -5,8 +5,14 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Decides whether a row's final version lost an acknowledged write. Thread-safe. */
 final class WriteHistory {
+    final Rows rows;
+
     private final Map<Integer, Long> acknowledgementsNsByVersion = new ConcurrentHashMap<>();
     private final Map<Integer, Long> lastSendsNsByRow = new ConcurrentHashMap<>();
+
+    WriteHistory(Rows rows) {
+        this.rows = rows;
+    }
 
     void recordWrite(int row, int version, long sendNs, long acknowledgementNs) {
         acknowledgementsNsByVersion.put(version, acknowledgementNs);
@@ -15,7 +21,7 @@ final class WriteHistory {
 
     /** Returns whether {@code value} is intact, and was not acknowledged before another write of its row was sent. */
     boolean isCurrent(int row, byte[] value) {
-        int version = Rows.decodeVersion(row, value);
+        int version = rows.decodeVersion(row, value);
         Long lastSendNs = lastSendsNsByRow.get(row);
         if (version == Rows.CORRUPT_VERSION || lastSendNs == null) {
             return version == 0;

@@ -91,7 +91,7 @@ final class WriteLoad implements AutoCloseable {
     private void writeRow(int row) {
         int version = lastVersion.incrementAndGet();
         long sendNs = System.nanoTime();
-        Polling.retryAction("a write of row " + row, () -> store.writeRow(row, Rows.encodeValue(row, version)));
+        Polling.retryAction("a write of row " + row, () -> store.writeRow(row, history.rows.encodeValue(row, version)));
         history.recordWrite(row, version, sendNs, System.nanoTime());
     }
 }
