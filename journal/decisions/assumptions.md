@@ -100,3 +100,9 @@ transport closes the channel is not known.
 - Netty runs queued tasks for up to 1 s without polling, as long as the queue stays non-empty.
 - The `rocksdb` log store tolerates only an incomplete last record. Other damage from a torn write makes it refuse to open.
 - Opening a data directory twice in one process fails, but also releases the first lock (fcntl(2)). A process runs one node.
+
+## Interrupted writes of the manifest
+
+The Raft log survives the loss of the pages of an interrupted write, but RocksDB's manifest may not. The node then replays the lost flushes from its log, or it reports
+[damaged stores](../../docs/operating/scrub.md#damage-that-all-replicas-share), which count as the group's one wrong disk. If the manifest has lost the record of a moved table file, a
+[marker file](../../runtime/storage/README.md#files) shows that. If the marker is lost too, the start deletes the table file, and the replica needs a rebuild.

@@ -58,7 +58,7 @@ A replica is **rebuilt** from a snapshot of a peer's state if it is new, if the 
 2. If that index is later than its own state, the receiver deletes its state and records that durably. So its disk never holds two
    copies, and the latest durable state of a group is never deleted. It keeps its log if that holds the offered entry, and otherwise restarts the log after it.
 3. From now on the receiver accepts entries, acknowledges and votes, so no other replica keeps a log for it. If it is elected, it hands over.
-4. The source prepares [its own table files](../../docs/internals/transfers.md#whole-replicas), several at a time. The receiver [fetches](../../docs/internals/transfers.md#fetching-a-file) and ingests them in key order,
+4. The source prepares [its own table files](../../docs/internals/transfers.md#whole-replicas), several at a time. The receiver [fetches](../../docs/internals/transfers.md#the-path-of-a-byte) and ingests them in key order,
    within the pacer's and the operator's rates, and records the next key with each.
 5. After the last file and a flush, the receiver opens its state machine and applies its log.
 
