@@ -13,3 +13,20 @@ On real processes under `libfaketime`, a hold that was 10 s old showed an age of
 | **Run 10% slow while ahead** | Chosen for what remains. At full speed the error would last for ever, and at half speed alerts would come twice as late. 8 hours take 80 to vanish. |
 
 While the time is ahead the leader logs it every 10 s. Under a hold nothing else is logged, so each failover would otherwise reset the hold's age.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/internals/architecture.md) has the outline.
+
+### Cluster time
+
+Each action gets a **cluster time**, which is always above the previous action's. The audit log shows it, and ages of holds and backups are measured in it.
+It is the leader's wall clock, unless clocks differ by more than 10 s:
+
+| Situation | Cluster time |
+|---|---|
+| A minority of the coordinators has a wrong clock | Follows the majority |
+| Most clocks are stepped | Follows after 10 minutes, or at the next change of leader |
+| It is ahead of the clocks, because they were corrected later than that | Runs 10% slow until they catch up, so ages still grow |
+
+Meanwhile `status` warns, `clock_offset_seconds` alerts, and each audit record also has the clocks' time, if most of them differ.

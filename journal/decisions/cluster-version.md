@@ -65,3 +65,30 @@ directive to every shard's log, so all replicas of a group switch at one index. 
 `identity.properties` and closes its connections with older releases. A copy between two shards waits while its recipient has a
 lower version than its donor. `upgrade.pml` is the [model](../../docs/internals/model.md), and [Contributing](../../docs/internals/contributing.md#changes-that-need-a-cluster-version)
 has the rule for changes.
+
+### The states of an upgrade
+
+| `state` in `upgrade status --json` | Meaning |
+|---|---|
+| `finalized` | No running node supports a later cluster version. |
+| `in_progress` | Some node does, and `finalize_refusal` says why the upgrade cannot be finalized yet. |
+| `ready` | Every node does. |
+| `finalizing` | A node uses another version than the cluster, usually for a moment. If it lasts, the coordinators have lost the finalization: run it again. |
+
+### Roll back
+
+While `rollback_possible` is true, restart the upgraded nodes with the old release in the same way. Their data directories are
+still in the old format.
+
+After the finalization, the only way back is to restore a backup from before it into a new cluster, or the
+[volume snapshots](../../docs/operating/snapshots.md#volume-snapshots) of all nodes from before it. A node that is started with
+the old release loses nothing, and serves nothing. Start it with the new release.
+
+| The old release on | Does |
+|---|---|
+| A data directory that has used the new version | Exits with `has format_version 9, but this release supports cluster version 8` |
+| An empty or older data directory | Is refused by the nodes that use the new version, and both sides log the versions. It exits if it learns of the finalization in another way. |
+
+So give the new release to the coordinators that you start for [`recover --coordinators`](../../docs/operating/coordinator-recovery.md) after a finalization.
+With the old one they hear no server, and the command exits 75 with `no server that answers has a history to recover from`. The recovery
+keeps the cluster version.

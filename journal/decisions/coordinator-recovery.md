@@ -54,3 +54,14 @@ These are the cases and constants of the design as built for 0.7.0. [The manual]
 | Settings, the audit log, command outcomes, the [known repositories](../../docs/operating/backup.md#repositories) and the ownership history | As of the old disks, or those of a new cluster if the coordinators were empty. A command whose outcome is lost runs again if it is retried. |
 | Map and topology versions | Jump by a million or more, past any that a router may have seen |
 | Java clients | Fail with `HISTORY_CHANGED`, and must connect again. Redis clients notice only the pause. |
+
+### Limits of the recovery
+
+- A shard without a quorum blocks step 1, until [`recover --lost-nodes`](../../docs/operating/disasters.md#a-lost-quorum). If its servers were restarted beside a dead one, run `recover --trust-disks`: shutdown tokens are void, because the record of their use is lost.
+- The leader needs a direct link to a majority of the coordinators and to each shard's leader, because nothing is relayed until step 5.
+- A server that has restarted with the [marker of a volume snapshot](../../docs/operating/snapshots.md#limits) answers nothing. If that leaves a shard without a quorum, stop the server, and delete `volume-snapshot` from its data directory.
+- An old coordinator never rejoins, nor does one that was down during the recovery of its group. Empty its directory and start it.
+- Servers follow any recovery of their history once they hear no leader. So recover a copy of a cluster only on a network that cannot reach the original.
+- A server that misses two recoveries in a row must be emptied.
+- If a shard of one replica runs on a disk from before a move, the chunks of that move have two owners or none. The command
+  exits 3 and names their positions. Save each shard's rows with [`salvage`](../../docs/operating/scrub.md), and import them into a new cluster. Rows of chunks without an owner must come from a backup.

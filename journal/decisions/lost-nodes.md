@@ -63,3 +63,16 @@ as its second entry, and serves only after it. The replica drops the mark once t
 
 A shard that step 4 has left with fewer than three voters is **reduced** until it has three again. Its voters recover only with the current topology, and with the answers of all replicas in that, so an old disk from that time elects nobody.
 Lost nodes that were only cut off go on serving until their first message reaches a survivor.
+
+### The verdicts
+
+| `data_loss` | Meaning |
+|---|---|
+| `none` | A majority of the voters has survived and run throughout, as after the loss of one replica and both commit witnesses. Or both commit witnesses have, and know of no later entry. |
+| `none_if_disks_are_current` | The same, but a survivor has restarted. Nothing is lost unless it started on an old disk. |
+| `possible` | Nothing shows whether the survivor had the last writes. If it was usable until the failure, it lacks at most about half a second of them. |
+| `certain` | A commit witness has recorded entries that no survivor can go on from. |
+| `total` | No replica survives. The other groups go on, but this shard [stays unavailable](../../docs/operating/disasters.md#a-shard-without-a-survivor). If you can still read one of its disks, start that node instead of naming it. |
+
+If the coordinators and a shard both went on from lagging survivors during a move, `recover --coordinators` can find chunks with two owners or none, and then [refuses](../../docs/operating/coordinator-recovery.md#limits).
+The verdicts assume that nobody ran a `recover` command on the lost nodes while they were cut off. [Recovery](../../docs/internals/recovery.md#lost-nodes) describes the protocol.

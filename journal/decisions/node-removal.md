@@ -52,3 +52,20 @@ initial replicas to others, so that a cluster created from it has as many replic
 A new node is rejected if its host or zone differs from a member's only in case or a final dot.
 
 The name of a node that has left can be used again, with an empty data directory. The new node inherits nothing from the old one.
+
+### Remove a server
+
+```console
+$ shardfence node remove server-4 --dry-run        # each server's replicas and rows, before and after
+$ shardfence node remove server-4 --id r4 --wait   # returns when server-4 may be shut down
+$ shardfence abort r4                              # keeps server-4
+```
+
+`node remove` and `node replace` of a server begin a job. `jobs` shows its progress, and a stop or `job pause` pauses it. After an abort, replicas return as evenness
+requires. The removal of a coordinator is no job.
+
+Name all servers that will leave in one `node remove`. They then leave in one step, when all are empty, and an abort keeps them all. Separate commands can move a replica to a server that leaves next.
+`node replace` of a live server waits until the new one runs, and gives it every replica that fits and is spread as well there. To go on without the new server, remove it.
+
+Without `--force` a removal is rejected if it would put a shard's majority in one zone or host, or if the other disks lack room for a live server's data. If such a
+majority becomes unavoidable later, the job waits.

@@ -130,3 +130,75 @@ try (AdminClient admin = AdminClient.connect(Path.of("cluster.yaml")).withTimeou
     boolean holdWasUnbroken = status == OutcomeStatus.OUTCOME_STATUS_OK;
 }
 ```
+
+### The command line
+
+- Every command takes `--help`, and `--json` for one JSON value on standard output. Progress and errors go to standard
+  error. The JSON is that of the [HTTP API](../../docs/reference/http-api.md).
+- A command that talks to a cluster takes `--cluster FILE` (default `$SHARDFENCE_CLUSTER`) and `--timeout` (default
+  `30s`), for which it retries across coordinators. `stop` and `abort` exit within that time of the process's start,
+  except that they always try for 2 s, or for all of a shorter timeout.
+- A command that changes state takes `--id ID`. Without it, the CLI generates an id and prints it to standard error
+  before it sends. Repeating an id returns the original outcome. `backup --output`, `import`, `salvage`, `hold-while`, `step-down`, `recover --trust-disks` and `recover --lost-nodes` take none: each run acts anew.
+- Durations (`500ms`, `30s`, `10m`, `2h`, `1d`) and rates (`50MiB/s`, `1GB/s`, `unlimited`) need units. Shard lists look
+  like `0-3,7`. A position is 16 hex digits.
+
+| Exit code | Outcome | Meaning |
+|---|---|---|
+| 0 | `ok` | Done. |
+| 1 | | A local failure, such as a port in use or output into a full disk, or a check that failed. |
+| 2 | `invalid` | Bad input. Nothing was recorded. |
+| 3 | `rejected`, `too_late`, `id_conflict`, `not_found` | Refused, for the stated reason. No attempt of this call can take effect. |
+| 4 | `ok` with `safe_to_snapshot: false` | A replayed stop that a later start has released. |
+| 75 | `retryable` | Unknown: the command may have taken effect. Repeat it with the same `--id`. |
+
+### Holds on the command line
+
+| Command | Does |
+|---|---|
+| `stop [--hold NAME] [--reason TEXT] [--wait-cleanup] [--volume-snapshots]` | Places a hold (default name `default`), aborts the undecided moves and waits until the shards have applied the committed ones. `--wait-cleanup` also waits until no chunk is frozen, and every optional replica move has ended or is paused in its shard's log. `--volume-snapshots` does that too, and [prepares the nodes](../../docs/operating/snapshots.md#take-the-snapshots) for snapshots of their volumes. |
+| `start` | Releases the caller's default hold if there is exactly one, or else that of `--stopped` if it is the only default hold. Otherwise it exits 3, and prints the command that releases each hold. The caller is the user's name and address, so scripts that share an account and a host must use `--stop-id`. |
+| `start --all`, `start --hold NAME` | Reads the default holds, or those of that name, releases exactly those, and lists the holds that remain. It exits 0 also if there was none. |
+| `start --stop-id ID` | Releases one stop. It is `rejected` if the stop is unknown or was released before, so exit code 0 shows that the hold was unbroken. `members_unchanged` says whether every group kept its members during the hold. After `--volume-snapshots` it releases the hold but exits 3 if the volumes may not fit together. |
+| `hold-while [--hold NAME] [--reason TEXT] -- COMMAND...` | Stops as with `--volume-snapshots` (default name `hold-while`), runs the command, waits for its background processes other than daemons, and starts. The exit code is the command's, or 3 if the hold was broken, or [volume snapshots may not fit together](../../docs/operating/snapshots.md#take-the-snapshots), or 75 if the outcome of the stop or start is unknown. On SIGINT or SIGTERM it sends those processes SIGTERM, and SIGKILL after 10 s, and releases the hold once all have exited. A daemon is a process that has been an orphan in another session for 1 to 2 s. The command gets `SHARDFENCE_CLUSTER` and `SHARDFENCE_STOP_ID`. |
+
+A hold of `stop` or `hold-while` never expires. Only that of a [`backup`](../../docs/operating/backup.md#the-cut) does, and one placed over HTTP with `release_after_ms`. `status` shows each hold with its reason, caller, age and the command that releases it.
+
+### Fields of the HTTP commands
+
+Each needs an `id`. These fields are optional, and are no arguments for the purpose of `id_conflict`:
+
+| Field | Meaning |
+|---|---|
+| `timeout_ms` | When to answer `retryable`. The default and the maximum are just under 30 s. |
+| `caller` | A name for the audit log. The node appends `@` and the client's address. A user's name [replaces it](../../docs/operating/security.md#the-audit-log). |
+| `invocation` | 16 random hex digits. Requests that share it are one call, so none of them counts as `replayed`. |
+
+A field that selects what a command acts on (`hold`, `stop_id`, `node`, `remove`, `repository`, `backup`, `range`) is `invalid` if it is empty or null, as is a null key.
+
+| Request | Other fields (optional ones in brackets) |
+|---|---|
+| `POST /v1/stop` | [`hold`, `reason`, `wait_cleanup`, `volume_snapshots`, `release_after_ms`]. After `release_after_ms` the coordinator releases the hold with a `start` of its own. No wall clock can shorten that time; time without a leader, and up to 0.5 s at each change of leader, does not count. |
+| `POST /v1/start` | `stop_id`, or `observed_holds: {"stop_ids": [...]}` from `GET /v1/status`. Without either it is `invalid`, because a delay could make it release a later stop. With `hold` or `all: true` it releases the observed holds of that name, as in the [CLI](../../docs/reference/cli.md#holds). Otherwise it releases the only observed default hold, or the caller's only one, or is `rejected`; `only_own: true` spares other callers' holds, as a plain `start` does. The outcome has `released`, `remaining_holds` and `members_unchanged`. After `volume_snapshots` it has `volumes_consistent`; if that is false, the hold is released, but the HTTP status is 409. |
+| `POST /v1/restore/volumes` | [`unmarked`], [`accept_data_loss`]. As [`restore --volumes`](../../docs/operating/snapshots.md#restore-them), but it answers once the new history has begun, with `history_id`, `paused_jobs` and `excluded_nodes`. Poll `/v1/status` for the shards. Allow a `timeout_ms` of 15 s beside a dead node. |
+| `POST /v1/recover/resume-history` | As [`recover --resume-history`](../../docs/operating/snapshots.md#a-power-cut-in-the-window). |
+| `POST /v1/jobs` | `kind: "reshard"`, `range` (`"0%..25%"`), `to` (an array); or `kind: "drain"`, `shard`. [`bytes_per_second`, `latency_budget_us`]. The `id` is the job id. |
+| `POST /v1/jobs/{job}/abort` | [`wait_cleanup`] |
+| `POST /v1/jobs/{job}/update` | [`paused`, `bytes_per_second`, `max_concurrent_moves`, `latency_budget_us`]. 0 removes a limit. |
+| `POST /v1/repair/approve` | As [`repair approve`](../../docs/concepts/placement.md#outages-of-many-servers). The outcome has `approved_servers`. |
+| `POST /v1/settings` | [`max_concurrent_moves`, `server_bytes_per_second`, `latency_budget_us`, `schedule: {"windows", "time_zone"}`, `repair_timeout_ms`, `repair_max_lost_percent`, `stop_grace_ms`, `split_chunk_bytes`]. An absent field keeps its value, also in `schedule`; `"windows": []` means always. |
+| `POST /v1/rules/{rule}/remove` | |
+| `POST /v1/shards` | `count` |
+| `POST /v1/scrub` | None. Its progress is `scrub` in the status. |
+| `POST /v1/upgrade/finalize` | None. The outcome has `cluster_version`. See [Upgrades](../../docs/operating/upgrades.md). |
+| `POST /v1/nodes` | `node: {"name", "role", "host", "peer_port", "http_port", "resp_port", "zone"}`, `remove` (a name), or both; [`force`, `latency_budget_us`]. `more_nodes` adds further servers, with the next ids, and `more_removed` names further servers that leave; each has up to 999. The removal of a server is a job with this `id`. It does not edit any cluster file. |
+| `POST /v1/nodes/{name}/maintenance` | `duration_ms`; 0 ends it |
+| `POST /v1/maintenance` | `zone` or `host`, and `duration_ms`: the same for all its servers |
+| `POST /v1/backups/{backup}/record` | `event`, [`time_us`, `repository`]: the steps of `shardfence backup`. Your own backup script can send `finish`, which sets `last_backup` in the status and the backup age metric, unless a backup with a later cut has finished. |
+| `POST /v1/restore/abandon` | `version`, from `restore` in the status, and `mode`: `serve_loaded_rows` or `accept_data_loss`, as [`restore --abandon`](../../docs/operating/restore.md#giving-up-a-restore) without and with that option. `discarded` is the last step of `restore --discard`. It returns once every shard has applied the change. |
+| `POST /v1/restore/begin`, `POST /v1/restore/finish` | The first and last steps of `shardfence restore`: `backup`, [`source`, `expected_version`, `stage`, `skipped_version_count`, `restore_id`, `repository`, `table_byte_count`]; and `version`, [`backup`]. |
+| `POST /v1/repository-jobs` | The step of a backup command that begins its job: `repository`, `submission`, one kind of job, and [`job_secrets`], which are never logged. Bytes are in Base64. |
+
+`POST /v1/recover/coordinators` runs [`recover --coordinators`](../../docs/operating/coordinator-recovery.md). It has no id, and can be repeated.
+
+`POST /v1/step-down` has no id, and takes only `caller`. It returns `previous_leader`, `leader` and `term`.

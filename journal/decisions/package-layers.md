@@ -71,3 +71,22 @@ before the deadline, and the preference for a reply with blockers. A common stat
 
 **The two histories of leaderships.** Both store the last index of each leadership, and share one comparison. `ShardHistory` records every entry, and forgets all but 1,024 leaderships, which only costs a full backup. `DecisionHistory` records only decisions, must never
 forget one, and keeps three in its checkpoint for the directives. Their stored forms are released, so one class would need both or a migration. `Decision` and `ShardEntryId` have equal fields, but as two types they keep an entry of one log from being looked up in the other.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/internals/architecture.md) has the outline.
+
+### Packages
+
+The four large modules are divided into layers. A package may use only those in lower layers, and reaches a higher one through an interface that it declares itself, such as `ReplicationGroup`.
+Each package's `package-info.java` says what it is for, which thread runs it, and what it may call. `PackageDependenciesTest` checks these layers, and that no packages form a cycle.
+
+| Module | Layers, from the lowest | Entry point |
+|---|---|---|
+| `raft` | The root package; `log`; `context`; `replication`; `recovery`; `snapshot` and `election`; `host`; `lost` and `volume` | `RaftHost` |
+| `shard` | `state`; `context`; `copy` and `scrub`; `load` and `request`; `backup`; `query`; `node` | `ServerNode` |
+| `coordinator` | `state`; `monitor`; `context`; `space`, `recovery` and `volume`; `move`; `job` and `repository`; `balance` and `placement`; `query`; `leader`; `request`; the root package | `CoordinatorNode` |
+| `storage.rocks` | `database`; `monitor` and `overlay`; `view`; `write`; `snapshot` and `reclaim`; the root package | `RocksStateStore` |
+
+To follow a stop, read the coordinator's state machine beside `verification/model/src/main/promela/coordinator.pml`. To follow a write, read
+`ClusterClient`, `OperationHandler` and `WriteActions`.

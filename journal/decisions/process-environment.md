@@ -47,3 +47,31 @@ versions. Its first write still ended `UNKNOWN` in a trial, because a cold attem
 ## Ports
 
 `local up` assumed that ephemeral ports begin at 32768. It now reads the machine's range.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/operating/deployment.md) has the outline.
+
+### Run under systemd
+
+The coordinator bootstraps while the `.bootstrap` file exists, and deletes it once the cluster has formed. The unit makes `/etc` read-only, so the cluster
+file needs `--data-root /var/lib/shardfence`, or another absolute path that the user can write. Put
+[environment variables](../../docs/reference/cli.md#environment) in `/etc/shardfence/NAME.env`, and read the log with `journalctl -u shardfence@NAME`.
+The unit restarts a node after every failure, without a limit, so a node that starts before its clock, a mount or its host name is ready comes up later.
+
+The unit removes all capabilities, hides devices and other users' processes, filters system calls and disables core dumps. To make the rest of the file
+system read-only too, run `systemctl edit shardfence@` and set `ProtectSystem=strict`, with `ReadWritePaths=` for any data or backup directory outside `/var/lib/shardfence`.
+
+### Sizing
+
+| Resource | Allow |
+|---|---|
+| Disk | A node's rows should fill at most 80% of it. See [Disk space](../../docs/operating/disk-space.md). |
+| Memory | Use ECC memory: [checksums](../../docs/operating/scrub.md#limits) cannot cover every moment. The heap (at most 2 GiB; override with `SHARDFENCE_NODE_OPTS=-Xmx...`), and outside it up to 256 MiB of network queues and the [store's budget](../../docs/internals/storage.md#memory), by default up to half of the machine's memory. |
+| File descriptors | 65,536, as the systemd unit sets. A node needs 1,024, and 16 for each other node. It keeps a quarter of its limit for table files and an eighth for other files, and refuses further clients once its sockets take half. |
+
+A node needs Linux on x86-64 or AArch64 (the tests run only on x86-64), and works in any locale. It loads its epoll and TLS libraries from `lib/native`, so
+the temporary directory may be `noexec`. Without epoll it exits with code 2, because the promise on [abandoned writes](../../docs/concepts/guarantees.md#abandoned-writes) needs it.
+
+The RocksDB library is extracted once, to `$XDG_CACHE_HOME/shardfence` (by default `~/.cache/shardfence`), or to the
+data directory if that is not writable or is `noexec`.

@@ -117,3 +117,40 @@ In a cluster with credentials the port requires TLS and `AUTH NAME PASSWORD` of 
 The only user is `default`. A cluster without credentials answers `AUTH` with an error, so a client that expects a password notices that there is none. An HTTP request closes the connection.
 With TLS 1.3, `close_notify` is a [half-close](../../docs/reference/data-api.md#timeouts-and-closed-connections). With TLS 1.2 it closes both directions: if a command is unanswered then, the router
 resets the connection, and the writes that have arrived run without replies.
+
+### Commands and pipelines
+
+Every server is a router, and looks like one standalone Redis server with all the rows. `shardfence local nodes` lists
+the ports.
+
+```
+redis-cli -p PORT SET payment:17 settled NX
+redis-cli -p PORT --scan --pattern 'payment:*'
+```
+
+| Command | Notes |
+|---|---|
+| `GET`, `STRLEN`, `TYPE`, `TTL`, `PTTL` | Every row is a string, and none expires. `STRLEN` costs as much as `GET`. |
+| `SET key value [NX\|XX\|IFEQ expected] [GET]`, `SETNX`, `GETDEL`, `DELIFEQ key expected` | The expiry options of `SET` are refused. |
+| `INCR`, `INCRBY`, `DECR`, `DECRBY` | On 64-bit integers. The cluster applies each once, but a client that resends one after an error adds twice. |
+| `MSET`, `MSETNX` | Atomic. Keys that do not share a tag get `CROSSSLOT`, and nothing is written. |
+| `MGET`, `DEL`, `UNLINK` | One instant if the keys share a tag, for `DEL` and `UNLINK` up to 1,024 keys. Otherwise as `EXISTS`. |
+| `EXISTS` | One operation per key. A failure on any key fails the command; a `DEL` that deleted some keys first says `UNKNOWN`. |
+| `WATCH`, `UNWATCH`, `MULTI`, `EXEC`, `DISCARD` | On one key or one tag. See [safe writes](../../docs/reference/data-api.md#safe-writes). |
+| `RANGE from to [AFTER key] [LIMIT n] [REV] [WITHVALUES]`, `SCAN cursor [MATCH glob] [COUNT n] [TYPE string]` | See [listing keys](../../docs/reference/data-api.md#listing-keys). |
+| `DBSIZE`, `INFO [section...]` | See [monitoring tools](../../docs/reference/data-api.md#redis-protocol). |
+| `PING`, `ECHO`, `QUIT`, `SELECT 0`, `AUTH`, `HELLO` | Connections speak RESP2 until `HELLO 3`. Inline commands work. |
+| `CLIENT ID\|SETNAME\|GETNAME\|SETINFO`, `COMMAND`, `CONFIG GET` | Fixed replies, enough for stock clients' handshakes. |
+
+The replies are those of Valkey 9.1, with which `ValkeyDifferentialTest` compares them. An error can have an explanation after Valkey's text. Every other command gets an error that says that it is not supported.
+`EXEC` needs a `WATCH`, so turn transactions off in clients whose pipelines use them, such as with `pipeline(transaction=False)` in redis-py.
+
+**Pipelining.** Replies come in order, and one connection's commands on one key take effect in order. Commands on
+different keys run concurrently, so another client may see a later one first, and a later one can succeed although an earlier one failed. A client may send a whole pipeline before it reads, as redis-py does. Once its replies fill
+the [connection's memory](../../docs/reference/data-api.md#limits), at about 100 bytes more than the value for each, the router reads up to 16 MiB more of commands. If the client then reads nothing for 5 s, the connection closes.
+While a pipeline has a [backlog](../../docs/concepts/guarantees.md#closes-behind-a-backlog), the end of a reply can wait for the next reply, and a write whose key another client writes waits for a proof of its connection.
+That takes 10 to 50 ms on a LAN, and [longer](../../docs/concepts/guarantees.md#closes-behind-a-backlog) in a steady stream or over a long round trip. The commands that wait behind it for the same key then run together, and share its error if it fails.
+So do those behind an increment or another write that reads its row's value.
+
+The tests run `redis-cli`, Jedis, node-redis and ioredis with their default settings while chunks move. They run the last three, Lettuce,
+redis-py (version 4 with the timeouts of 8) and go-redis (version 5) through pauses, kills and quorum outages.

@@ -100,3 +100,25 @@ The node that receives a command derives its caller from the credential: `ada@10
 | `failed_logins`: counts by protocol, host and claimed name | By each node, within a second, and also to its log. After 30 records in a row, it writes one every 30 minutes, with up to 16 sources and a count of the rest. |
 
 Reads and writes of rows are not recorded, and neither are failed TLS handshakes.
+
+### Rotate a password
+
+Both passwords work during the grace, which is 24 hours by default. Switch the application within that time. At its end, the nodes close the
+connections that logged in with the earlier password. A Redis client must have reconnected or repeated `AUTH` by then. The
+Java clients follow a change of `user.password` without a failed request, and `ShardfenceClient` also has `setPassword`. After a leak, use `--grace 0`.
+
+### Renew the certificates
+
+Certificates are valid for 10 years. All nodes share one, and Shardfence's own clients accept it at any address, so a node that is added later
+needs only a copy of the files. For other clients it lists the first 100 hosts, coordinators first, and `node.shardfence.internal`,
+under which any node verifies:
+
+```sh
+curl --cacert ca.crt --connect-to ::db7:7431 https://node.shardfence.internal/health
+```
+
+Run `shardfence init --dir D --renew-certificates`, copy `node.crt` and `node.key` to the nodes, and run `shardfence credentials reload`.
+
+That command makes every node read all its credential files again. A node first connects to itself with them, and keeps the earlier ones if that fails
+(exit code 3). A node that does not answer gives 75, and reads the files when it starts. Open connections go on, unless their certificate or token is no
+longer valid. A `ShardfenceClient` notices changes of its own files within a second.

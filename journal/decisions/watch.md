@@ -63,3 +63,37 @@ The simulator records each `SET GET` and watched write with the value that it mu
 ## Cost
 
 A compare-and-set takes one more round trip and confirmation of leadership. Every replica reads the row before it applies a transaction. The table of recent writes has 8 more bytes for each key.
+
+## The rules in detail
+
+These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/reference/data-api.md) has the outline.
+
+### Safe writes
+
+RESP has no request id, so a router cannot tell a `SET` that the network has delayed, or that a client library resends, from a new one. Two forms of write
+are safe under any delay or resend, with any timeout and through a proxy.
+
+To insert a row that never changes, use `SET key value NX GET`. A null reply means that the row was written. So does a reply with your own value, which a resent command gets.
+`MSETNX` inserts several rows of one tag. `SET IFEQ` and `DELIFEQ` are as safe only if the expected value never returns, as with a version number in it.
+
+To replace or delete a row, watch it first, and wait for the reply:
+
+```
+WATCH payment:17
+GET payment:17
+MULTI
+SET payment:17 refunded
+EXEC
+```
+
+`EXEC` runs its commands at one instant, unless a watched key may have been written since its `WATCH`. It then replies null and has no effect, and the client starts again from `WATCH`.
+After `UNKNOWN` or a closed connection, start again too: the transaction runs at most once, and never after another write of a watched key. It may also write other keys of the tag, which are protected only as plain writes are.
+That needs a client that waits for the reply to `WATCH`, and a proxy that never repeats an answered `WATCH`. A router refuses an `EXEC` that was pipelined behind its `WATCH` only if it arrives before that reply leaves.
+
+| Unlike in Redis | |
+|---|---|
+| `EXEC` needs a watch | It says `EXECABORT` unless this connection has received the reply to a `WATCH`. A client that reconnects would otherwise replay the transaction without its watch. |
+| One tag | A key with another `{tag}` than the watched ones gets `CROSSSLOT`, and aborts the transaction. |
+| Commands | Those on given keys, `PING`, `ECHO` and `UNWATCH`. Any error while they are queued, such as a syntax error, aborts the transaction. An increment that fails in `EXEC` does not, as in Redis. |
+| Memory | An `EXEC` that returns a stored value reserves 1 MiB, so a router runs 30 at a time. A `GET` before `MULTI` has no such limit. |
+| More null replies | A watch also fails after a change of the key's leader or owner, after a conditional write of the key that changed nothing, and once its server has written 65,536 other keys. |
