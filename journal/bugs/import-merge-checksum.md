@@ -17,4 +17,4 @@ The other callers of `decodeUncheckedRow` were read: each follows a check of the
 
 ## What stays
 
-Each replica decides between a switch and a merge from its own rows. One that lacks a row exactly at the limit of a page could decide differently. This was read, not reproduced.
+Each replica still decided between a switch and a merge from its own rows. That was [a second fault](import-commit-divergence.md).

@@ -15,6 +15,7 @@ import io.shardfence.protocol.wire.ShardEntry;
 import io.shardfence.raft.Replica;
 import io.shardfence.shard.context.Proposals;
 import io.shardfence.shard.copy.CopyReceiver;
+import io.shardfence.shard.state.CommitPlanner;
 import io.shardfence.shard.state.Copy;
 import io.shardfence.shard.state.ShardState;
 import java.util.Collection;
@@ -42,6 +43,7 @@ public final class LoadDriver implements Proposals.Listener {
     private final BooleanSupplier areWritesPaused;
     private final BuilderSelector builders;
     private final DeferredTask advanceTask;
+    private final CommitPlanner planner;
     private final Map<Long, SegmentSender> senders = new LinkedHashMap<>();
     private LoadDirective load = LoadDirective.getDefaultInstance();
     private boolean hasUnappliedStep;
@@ -68,6 +70,7 @@ public final class LoadDriver implements Proposals.Listener {
                 advanceLoad();
             }
         });
+        planner = new CommitPlanner(state, advanceTask::request);
     }
 
     public void requestAdvance() {
@@ -145,6 +148,7 @@ public final class LoadDriver implements Proposals.Listener {
     public void close() {
         senders.values().forEach(SegmentSender::close);
         senders.clear();
+        planner.discardPlan();
         load = LoadDirective.getDefaultInstance();
         probeFailure = "";
     }
@@ -157,6 +161,7 @@ public final class LoadDriver implements Proposals.Listener {
     @Override
     public void onLeadershipLost() {
         hasUnappliedStep = false;
+        planner.discardPlan();
         state.getLoads().setUnappliedCommit(false);
     }
 
@@ -187,7 +192,7 @@ public final class LoadDriver implements Proposals.Listener {
                         && !areWritesPaused.getAsBoolean()
                         && !server.store().isCongested()
                         && (state.getLoads().getProgress().getMergeKey().isEmpty() || !receiver.lacksSpace()))
-                .map(oldest -> LoadStep.newBuilder().setCommittedCopyId(oldest.getId()));
+                .map(oldest -> planner.planCommit(oldest, replica.getUnappliedByteCount()));
     }
 
     /**

@@ -1,6 +1,5 @@
 package io.shardfence.shard.state;
 
-import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.StorePage;
@@ -11,11 +10,13 @@ import io.shardfence.protocol.wire.Directive;
 import io.shardfence.protocol.wire.LoadMode;
 import io.shardfence.protocol.wire.LoadProgress;
 import io.shardfence.protocol.wire.LoadStep;
+import io.shardfence.protocol.wire.MergedPage;
 import io.shardfence.protocol.wire.RestoreStage;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.ShardEntry;
 import io.shardfence.protocol.wire.StoredCopy;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.ToLongFunction;
@@ -24,11 +25,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The steps of load.pml that apply an entry. A segment commits in one of two ways. A <em>switch</em> makes its staged rows the owned ones,
  * and carries the few existing rows over. A <em>merge</em> writes its staged rows into the owned ones, one page for each entry. Only an
- * import merges: if the chunks have many rows, or if the row version in the files would hide them from an incremental backup.
+ * import merges. The leader's {@link CommitPlanner} decides, so the progress depends on the log alone, and never on this replica's rows.
  */
 public final class LoadActions {
-    private static final int MAX_PAGE_ROW_COUNT = 1_024;
-
     private final ShardState state;
     private final Loads loads;
     private @Nullable CommitRead read;
@@ -38,7 +37,6 @@ public final class LoadActions {
         final StoreSnapshot snapshot;
         StorePage page = new StorePage(List.of(), List.of(), null);
         List<byte @Nullable []> otherValues = List.of();
-        boolean merges;
         boolean complete;
 
         CommitRead(StoreSnapshot snapshot) {
@@ -70,21 +68,17 @@ public final class LoadActions {
         }
         CommitRead started = new CommitRead(state.store.openSnapshot(StoreKeys.getRowTableRange()));
         read = started;
-        LoadProgress progress = loads.getProgress();
-        if (!progress.getMergeKey().isEmpty() || -segment.getId() < progress.getVersionChangeIndex()) {
-            readStagedPage(started, segment, onReady);
-            return false;
-        }
-        List<KeyRange> ranges = listExtents(segment).stream()
-                .map(extent -> StoreKeys.encodeRows(extent, state.getSpace()))
-                .toList();
-        started.snapshot.readPage(ranges, MAX_PAGE_ROW_COUNT, state.rules.getMaxPageBytes(), page -> {
-            if (page.nextKey() == null) {
-                readOtherSide(started, page, row -> state.getStorageId(segment, true), onReady);
-            } else {
-                readStagedPage(started, segment, onReady);
-            }
-        });
+        List<KeyRange> ranges = step.hasMergedPage()
+                ? List.of(loads.getStagedRange(segment, step.getMergedPage()))
+                : loads.listExistingRanges(segment);
+        ToLongFunction<RowAddress> otherStorageId =
+                step.hasMergedPage() ? state::getStorageId : row -> state.getStorageId(segment, true);
+        // The leader has limited the size of these ranges.
+        started.snapshot.readPage(
+                ranges,
+                Integer.MAX_VALUE,
+                Integer.MAX_VALUE,
+                page -> readOtherSide(started, page, otherStorageId, onReady));
         return false;
     }
 
@@ -101,7 +95,7 @@ public final class LoadActions {
         cancelReads();
         Copy committed = findCommittedSegment(step);
         if (committed != null) {
-            commitSegment(committed, rows);
+            commitSegment(committed, step, rows);
             return true;
         }
         return isCurrent(step)
@@ -164,20 +158,19 @@ public final class LoadActions {
         return true;
     }
 
-    private void commitSegment(Copy segment, @Nullable CommitRead rows) {
+    private void commitSegment(Copy segment, LoadStep step, @Nullable CommitRead rows) {
         LoadProgress.Builder progress = loads.getProgress().toBuilder();
         progress.setStepCount(progress.getStepCount() + 1).clearMergeKey();
         if (rows != null && getMode() == LoadMode.LOAD_MODE_KEEP_ROWS) {
             progress.setKeptRowCount(progress.getKeptRowCount()
                     + rows.otherValues.stream().filter(Objects::nonNull).count());
         }
-        if (rows == null || !rows.merges) {
+        if (rows == null || !step.hasMergedPage()) {
             switchSegment(segment, rows);
         } else {
             mergePage(rows);
-            byte[] nextKey = rows.page.nextKey();
-            if (nextKey != null) {
-                loads.updateProgress(progress.setMergeKey(ByteString.copyFrom(nextKey)));
+            if (!step.getMergedPage().getEndKey().isEmpty()) {
+                loads.updateProgress(progress.setMergeKey(step.getMergedPage().getEndKey()));
                 return;
             }
             state.env.tracer().hitProbe(ShardProbe.SEGMENT_MERGED);
@@ -193,7 +186,7 @@ public final class LoadActions {
     private void switchSegment(Copy segment, @Nullable CommitRead existingRows) {
         state.env.tracer().hitProbe(ShardProbe.SEGMENT_SWITCHED);
         long storageId = state.getStorageId(segment, true);
-        for (Extent extent : listExtents(segment)) {
+        for (Extent extent : loads.listExtents(segment)) {
             discardRows(extent);
             state.ownership.assign(
                     new Extent(extent.start(), extent.end(), state.shard, storageId, extent.mapVersion()));
@@ -226,17 +219,6 @@ public final class LoadActions {
                         state.getStorageId(address), address, format.encodeValue(row.getValue(), row.getChecksum())));
             }
         }
-    }
-
-    private void readStagedPage(CommitRead started, Copy segment, Runnable onReady) {
-        KeyRange staged = getStagedRange(segment);
-        ByteString mergeKey = loads.getProgress().getMergeKey();
-        started.merges = true;
-        started.snapshot.readPage(
-                List.of(mergeKey.isEmpty() ? staged : new KeyRange(mergeKey.toByteArray(), staged.end())),
-                MAX_PAGE_ROW_COUNT,
-                state.rules.getMaxPageBytes(),
-                page -> readOtherSide(started, page, state::getStorageId, onReady));
     }
 
     private void readOtherSide(
@@ -281,7 +263,7 @@ public final class LoadActions {
     }
 
     private void dropSegment(Copy segment) {
-        KeyRange staged = getStagedRange(segment);
+        KeyRange staged = loads.getStagedRange(segment);
         state.store.deleteRange(staged.start(), staged.end());
         loads.takeSamples(segment);
         state.copies.remove(segment);
@@ -300,8 +282,21 @@ public final class LoadActions {
                 .findFirst()
                 .filter(oldest -> isCurrent(step)
                         && oldest.getId() == step.getCommittedCopyId()
-                        && oldest.state == CopyState.COPY_STATE_PREPARED)
+                        && oldest.state == CopyState.COPY_STATE_PREPARED
+                        && (step.hasMergedPage()
+                                ? isNextPage(oldest, step.getMergedPage())
+                                : loads.allowsSwitch(oldest)))
                 .orElse(null);
+    }
+
+    /** The end key comes from the leader's store, where it may have been damaged. */
+    private boolean isNextPage(Copy segment, MergedPage page) {
+        KeyRange keys = loads.getStagedRange(segment, page);
+        return page.getStartKey().equals(loads.getProgress().getMergeKey())
+                && Arrays.compareUnsigned(keys.start(), keys.end()) < 0
+                && Arrays.compareUnsigned(
+                                keys.end(), loads.getStagedRange(segment).end())
+                        <= 0;
     }
 
     private boolean isCurrent(LoadStep step) {
@@ -310,17 +305,6 @@ public final class LoadActions {
 
     private LoadMode getMode() {
         return state.getFence().getLoad().getMode();
-    }
-
-    private List<Extent> listExtents(Copy segment) {
-        return segment.ranges.stream()
-                .flatMap(range -> state.ownership.getOwnedExtents(range.getStart(), range.getEnd()).stream())
-                .toList();
-    }
-
-    private KeyRange getStagedRange(Copy segment) {
-        return StoreKeys.encodeRange(
-                StoreKeys.ROW, state.getStorageId(segment, true), RowCursor.getDefaultInstance(), -1);
     }
 
     /** Uses the stored position, which lies in an owned chunk even if the key is damaged. */

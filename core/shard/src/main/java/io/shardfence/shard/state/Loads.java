@@ -2,11 +2,14 @@ package io.shardfence.shard.state;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.ChunkSpace;
+import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.wire.ChecksumMarkers;
 import io.shardfence.protocol.wire.ChunkRange;
 import io.shardfence.protocol.wire.ChunkSample;
 import io.shardfence.protocol.wire.CopyState;
+import io.shardfence.protocol.wire.LoadMode;
 import io.shardfence.protocol.wire.LoadProgress;
+import io.shardfence.protocol.wire.MergedPage;
 import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.ShardCheckpoint;
 import io.shardfence.protocol.wire.TableSpec;
@@ -123,6 +126,39 @@ public final class Loads {
     public void setUnappliedCommit(boolean isUnapplied) {
         rowChangeCount += hasUnappliedCommit ? 1 : 0;
         hasUnappliedCommit = isUnapplied;
+    }
+
+    /** Returns false once a page is merged, and if the row version in the files would hide the rows from an incremental backup. */
+    boolean allowsSwitch(Copy segment) {
+        return state.getFence().getLoad().getMode() == LoadMode.LOAD_MODE_RESTORE
+                || (progress.getMergeKey().isEmpty() && -segment.getId() >= progress.getVersionChangeIndex());
+    }
+
+    List<Extent> listExtents(Copy segment) {
+        return segment.ranges.stream()
+                .flatMap(range -> state.ownership.getOwnedExtents(range.getStart(), range.getEnd()).stream())
+                .toList();
+    }
+
+    /** Returns the store keys of the owned rows in the chunks of {@code segment}. */
+    List<KeyRange> listExistingRanges(Copy segment) {
+        return listExtents(segment).stream()
+                .map(extent -> StoreKeys.encodeRows(extent, state.getSpace()))
+                .toList();
+    }
+
+    KeyRange getStagedRange(Copy segment) {
+        return StoreKeys.encodeRange(
+                StoreKeys.ROW, state.getStorageId(segment, true), RowCursor.getDefaultInstance(), -1);
+    }
+
+    KeyRange getStagedRange(Copy segment, MergedPage page) {
+        KeyRange staged = getStagedRange(segment);
+        return new KeyRange(
+                page.getStartKey().isEmpty()
+                        ? staged.start()
+                        : page.getStartKey().toByteArray(),
+                page.getEndKey().isEmpty() ? staged.end() : page.getEndKey().toByteArray());
     }
 
     static int getEndChunk(Copy segment) {

@@ -12,6 +12,7 @@ final class RowStore {
     private final KeyValueStore store;
     private final ChunkSamples samples;
     private final PrefetchedKeys prefetched;
+    private long writtenByteCount;
 
     RowStore(KeyValueStore store, ChunkSamples samples, PrefetchedKeys prefetched) {
         this.store = store;
@@ -32,6 +33,11 @@ final class RowStore {
         return writeCounts[(int) position & (WRITE_COUNTER_COUNT - 1)];
     }
 
+    /** Returns the bytes of the keys and values that this instance has written. */
+    long getWrittenByteCount() {
+        return writtenByteCount;
+    }
+
     /** Writes the row, or deletes it if {@code value} is null. Returns the change in the chunk's size. */
     long writeRow(long storageId, RowAddress row, byte @Nullable [] value) {
         byte[] rowKey = StoreKeys.encodeRow(storageId, row);
@@ -40,6 +46,7 @@ final class RowStore {
             store.delete(rowKey);
         } else {
             store.put(rowKey, value);
+            writtenByteCount += rowKey.length + value.length;
         }
         prefetched.updateValue(rowKey, value);
         return samples.recordRow(row.chunk(), rowKey, value);

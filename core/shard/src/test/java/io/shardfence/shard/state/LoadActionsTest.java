@@ -30,6 +30,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.assertj.core.data.Percentage;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LoadActionsTest {
     private static final long TIMEOUT_MS = 10_000;
@@ -42,7 +44,9 @@ class LoadActionsTest {
 
     private final FakeScheduler scheduler = new FakeScheduler(1);
     private final ScriptedShard shard = new ScriptedShard(0, scheduler);
-    private final FakeStateStore store = (FakeStateStore) shard.state.store;
+    /** The replicas that apply each entry. The first leads. */
+    private final List<ScriptedShard> replicas = new ArrayList<>(List.of(shard));
+
     private final Directive.Builder directive = Directive.newBuilder()
             .setTerm(2)
             .setChunkCount(ScriptedShard.CHUNK_COUNT)
@@ -94,8 +98,7 @@ class LoadActionsTest {
         shard.writeRows(2_000, "existing");
         beginLoad(LoadMode.LOAD_MODE_KEEP_ROWS);
         long segmentId = stageSegment(ROWS);
-        assertThat(applyStep(LoadStep.newBuilder().setCommittedCopyId(segmentId)))
-                .isTrue();
+        assertThat(applyStep(planCommit(createPlanner()))).isTrue();
 
         assertThat(applyStep(LoadStep.newBuilder().setDroppedCopyId(segmentId))).isFalse();
 
@@ -183,6 +186,97 @@ class LoadActionsTest {
         assertThatThrownBy(() -> stageSegment(List.of(damaged))).hasMessageContaining("no longer matches its checksum");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void replicaThatLacksAnExistingRowAtThePageLimitCommitsAsItsLeader(int damagedIndex) throws IOException {
+        replicas.add(new ScriptedShard(0, scheduler));
+        replicas.forEach(replica -> replica.writeRows(CommitPlanner.MAX_PAGE_ROW_COUNT + 1, "existing"));
+        ShardState damaged = replicas.get(damagedIndex).state;
+        RowAddress row = RowAddress.locate(ByteString.copyFromUtf8("key1"), damaged.getSpace());
+        damaged.store.delete(StoreKeys.encodeRow(damaged.getStorageId(row), row));
+        beginLoad(LoadMode.LOAD_MODE_OVERWRITE_ROWS);
+
+        commitSegment(stageSegment(ROWS));
+
+        assertThat(replicas).allSatisfy(replica -> assertAllRowsAreLoaded(replica, ROWS));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void replicaThatLacksAStagedRowMergesThePagesOfItsLeader(int damagedIndex) throws IOException {
+        replicas.add(new ScriptedShard(0, scheduler));
+        List<Row> rows = ROWS.subList(0, CommitPlanner.MAX_PAGE_ROW_COUNT + 1);
+        beginLoad(LoadMode.LOAD_MODE_OVERWRITE_ROWS);
+        long segmentId = stageSegment(rows);
+        directive.getRowVersioningBuilder().setVersion(2);
+        applyDirective();
+        ShardState damaged = replicas.get(damagedIndex).state;
+        damaged.store.delete(StoreKeys.encodeRow(
+                damaged.getStorageId(damaged.getCopies().findById(segmentId), true),
+                RowAddress.locate(rows.get(0).getKey(), damaged.getSpace())));
+
+        commitSegment(segmentId);
+
+        assertAllRowsAreLoaded(replicas.get(1 - damagedIndex), rows);
+        assertAllRowsAreLoaded(replicas.get(damagedIndex), rows.subList(1, rows.size()));
+    }
+
+    @Test
+    void switchCarriesOverTheRowsThatFollowTheLeadersRead() throws IOException {
+        beginLoad(LoadMode.LOAD_MODE_KEEP_ROWS);
+        stageSegment(ROWS);
+        LoadStep.Builder step = planCommit(createPlanner());
+        shard.writeRows(2_000, "existing");
+
+        assertThat(applyStep(step)).isTrue();
+
+        assertThat(shard.state.getLoads().isComplete()).isTrue();
+        assertThat(IntStream.range(0, 2_000).mapToObj(key -> shard.readRow("key" + key)))
+                .containsOnly("existing");
+    }
+
+    @Test
+    void leaderMergesIfManyBytesFollowItsRead() throws IOException {
+        beginLoad(LoadMode.LOAD_MODE_KEEP_ROWS);
+        stageSegment(ROWS);
+        CommitPlanner planner = createPlanner();
+        assertThat(planCommit(planner).hasMergedPage()).isFalse();
+
+        shard.writeRows(17, "v".repeat((int) CommitPlanner.MAX_BYTES_WRITTEN_BEFORE_SWITCH / 16));
+
+        assertThat(planCommit(planner).hasMergedPage()).isTrue();
+    }
+
+    @Test
+    void outdatedCommitStepIsRefused() throws IOException {
+        beginLoad(LoadMode.LOAD_MODE_OVERWRITE_ROWS);
+        stageSegment(ROWS);
+        LoadStep.Builder switchStep = planCommit(createPlanner());
+        directive.getRowVersioningBuilder().setVersion(2);
+        applyDirective();
+        LoadStep.Builder firstPageStep = planCommit(createPlanner());
+
+        assertThat(applyStep(switchStep)).as("a switch across a row version").isFalse();
+        assertThat(applyStep(firstPageStep)).isTrue();
+        assertThat(applyStep(firstPageStep)).as("a repeated page").isFalse();
+    }
+
+    private static void assertAllRowsAreLoaded(ScriptedShard replica, List<Row> rows) {
+        assertThat(replica.state.getLoads().isComplete()).isTrue();
+        assertThat(rows.stream().map(row -> replica.readRow(row.getKey().toStringUtf8())))
+                .containsOnly("loaded");
+    }
+
+    private CommitPlanner createPlanner() {
+        return new CommitPlanner(shard.state, () -> {});
+    }
+
+    private LoadStep.Builder planCommit(CommitPlanner planner) {
+        Copy segment = shard.state.getCopies().getSegments().iterator().next();
+        scheduler.waitUntil(() -> planner.planCommit(segment, 0) != null, TIMEOUT_MS);
+        return planner.planCommit(segment, 0);
+    }
+
     private void beginLoad(LoadMode mode) {
         directive.getLoadBuilder().setLoadId(1).setMode(mode);
         applyDirective();
@@ -190,11 +284,14 @@ class LoadActionsTest {
 
     private void applyDirective() {
         directive.setSequence(++index);
-        assertThat(new DirectiveActions(shard.state).applyDirective(directive.build()))
-                .isTrue();
-        new LoadActions(shard.state)
-                .onEntryApplied(
-                        index, ShardEntry.newBuilder().setDirective(directive).build());
+        for (ScriptedShard replica : replicas) {
+            assertThat(new DirectiveActions(replica.state).applyDirective(directive.build()))
+                    .isTrue();
+            new LoadActions(replica.state)
+                    .onEntryApplied(
+                            index,
+                            ShardEntry.newBuilder().setDirective(directive).build());
+        }
     }
 
     /** Stages and prepares one segment of all chunks, and returns its copy id. */
@@ -202,9 +299,17 @@ class LoadActionsTest {
         assertThat(applyStep(LoadStep.newBuilder().addBegunRanges(ScriptedShard.ALL_CHUNKS)))
                 .isTrue();
         long segmentId = -index;
-        Loads loads = shard.state.getLoads();
+        for (ScriptedShard replica : replicas) {
+            stageRows(replica, segmentId, rows);
+        }
+        return segmentId;
+    }
+
+    private static void stageRows(ScriptedShard replica, long segmentId, List<Row> rows) throws IOException {
+        FakeStateStore store = (FakeStateStore) replica.state.store;
+        Loads loads = replica.state.getLoads();
         TableBuild build = new TableBuild(
-                loads.describeTable(shard.getCopy(segmentId), new byte[0], RowCursor.getDefaultInstance(), -1)
+                loads.describeTable(replica.getCopy(segmentId), new byte[0], RowCursor.getDefaultInstance(), -1)
                         .setMaxFileBytes(Integer.MAX_VALUE)
                         .build(),
                 store);
@@ -216,7 +321,7 @@ class LoadActionsTest {
         });
         BuiltTable built = build.publishResult();
         store.getTableFiles().receiveExport(built.getTable());
-        shard.applyBatch(
+        replica.applyBatch(
                 segmentId,
                 CopyBatch.newBuilder()
                         .setTo(CopyCursor.newBuilder().setUsesTables(true).setScanComplete(true))
@@ -224,25 +329,30 @@ class LoadActionsTest {
                         .addAllSamples(built.getSamplesList())
                         .setChecksumMarkers(loads.getChecksumMarkers())
                         .build());
-        assertThat(shard.applyPrepare(segmentId, PrepareMove.getDefaultInstance()))
+        assertThat(replica.applyPrepare(segmentId, PrepareMove.getDefaultInstance()))
                 .isTrue();
-        return segmentId;
     }
 
     /** Returns how many entries the commit took. */
     private int commitSegment(long segmentId) {
         int entryCount = 0;
         for (; !shard.state.getLoads().isComplete(); entryCount++) {
-            assertThat(applyStep(LoadStep.newBuilder().setCommittedCopyId(segmentId)))
-                    .isTrue();
+            LoadStep.Builder step = planCommit(createPlanner());
+            assertThat(step.getCommittedCopyId()).isEqualTo(segmentId);
+            assertThat(applyStep(step)).isTrue();
         }
         return entryCount;
     }
 
     private boolean applyStep(LoadStep.Builder step) {
-        LoadActions actions = new LoadActions(shard.state);
         LoadStep entry = step.setLoadId(1).build();
-        scheduler.waitUntil(() -> actions.prepareStep(entry, () -> {}), TIMEOUT_MS);
-        return actions.applyStep(++index, entry);
+        index++;
+        boolean isAccepted = true;
+        for (ScriptedShard replica : replicas) {
+            LoadActions actions = new LoadActions(replica.state);
+            scheduler.waitUntil(() -> actions.prepareStep(entry, () -> {}), TIMEOUT_MS);
+            isAccepted &= actions.applyStep(index, entry);
+        }
+        return isAccepted;
     }
 }
