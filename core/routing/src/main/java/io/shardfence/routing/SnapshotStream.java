@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * acknowledged, one before the cut and one after it, was in effect at the cut.
  */
 final class SnapshotStream {
+    static final long WITNESS_POLL_INTERVAL_MS = 100;
+
     private final Environment env;
     private final SharedStatusReads statusReads;
     private final ShardQueries queries;
@@ -157,11 +159,25 @@ final class SnapshotStream {
     }
 
     private void readStatus(Consumer<StatusReply> callback) {
+        readStatusUntil(env.scheduler().getNowMs() + timeoutMs, callback);
+    }
+
+    /** A new leader shows no stop as acknowledged until the witness shards have accepted it, which says nothing about a release. */
+    private void readStatusUntil(long deadlineMs, Consumer<StatusReply> callback) {
         statusReads.readStatus(timeoutMs, reply -> {
-            if (reply.hasStatus()) {
-                callback.accept(reply.getStatus());
-            } else {
+            StatusReply status = reply.getStatus();
+            if (!reply.hasStatus()) {
                 failStream(reply.getError().getStatus(), reply.getError().getReason());
+            } else if (!getAcknowledgedStopIds(status).isEmpty()
+                    || status.getHoldsList().stream().noneMatch(Hold::getAwaitsWitnesses)) {
+                callback.accept(status);
+            } else if (env.scheduler().getNowMs() < deadlineMs) {
+                env.scheduler().schedule(WITNESS_POLL_INTERVAL_MS, () -> readStatusUntil(deadlineMs, callback));
+            } else {
+                failStream(
+                        OutcomeStatus.OUTCOME_STATUS_RETRYABLE,
+                        "the stop is in place, but most witness shards have not accepted the coordinators' leader"
+                                + " within " + timeoutMs + " ms; see `shardfence status`");
             }
         });
     }

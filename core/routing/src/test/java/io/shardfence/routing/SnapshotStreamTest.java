@@ -141,6 +141,33 @@ class SnapshotStreamTest {
     }
 
     @Test
+    void failoverBeforeOrAfterTheCutWaitsForTheWitnessShards() {
+        sendStatus(createUnwitnessedHold("a"));
+        assertThat(cluster.queries).isEmpty();
+        cluster.scheduler.runFor(SnapshotStream.WITNESS_POLL_INTERVAL_MS);
+        sendStatus(createHold("a", true));
+        answerQuery(ShardQueryReply.newBuilder());
+        sendStatus(createUnwitnessedHold("a"));
+        assertThat(events).isEmpty();
+        cluster.scheduler.runFor(SnapshotStream.WITNESS_POLL_INTERVAL_MS);
+        sendStatus(createHold("a", true));
+
+        assertThat(events).containsExactly("open [a]");
+    }
+
+    @Test
+    void stopThatStaysUnwitnessedIsRetryable() {
+        for (long timeMs = 0; timeMs <= ScriptedCluster.TIMEOUT_MS; timeMs += SnapshotStream.WITNESS_POLL_INTERVAL_MS) {
+            assertThat(events).isEmpty();
+            sendStatus(createUnwitnessedHold("a"));
+            cluster.scheduler.runFor(SnapshotStream.WITNESS_POLL_INTERVAL_MS);
+        }
+
+        assertThat(events).containsExactly("OUTCOME_STATUS_RETRYABLE");
+        assertThat(cluster.queries).isEmpty();
+    }
+
+    @Test
     void differentStopAfterTheCutIsRejected() {
         sendStatus(createHold("a", true));
         answerQuery(ShardQueryReply.newBuilder());
@@ -194,6 +221,10 @@ class SnapshotStreamTest {
 
     private static Hold createHold(String stopId, boolean acknowledged) {
         return Hold.newBuilder().setStopId(stopId).setAcknowledged(acknowledged).build();
+    }
+
+    private static Hold createUnwitnessedHold(String stopId) {
+        return Hold.newBuilder().setStopId(stopId).setAwaitsWitnesses(true).build();
     }
 
     private void sendStatus(Hold... holds) {

@@ -15,6 +15,7 @@ import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.RuleSet;
 import io.shardfence.simulator.cluster.SimulatedClient;
 import io.shardfence.simulator.cluster.SimulatedCluster;
+import io.shardfence.simulator.cluster.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -54,6 +55,30 @@ class ParallelSnapshotsTest {
 
         assertThat(failures.stream().map(Outcome::getReason).limit(3)).isEmpty();
         assertThat(rowCount).isEqualTo(KEY_COUNT);
+    }
+
+    @Test
+    void snapshotWaitsUntilTheWitnessShardsHaveAcceptedANewLeader() {
+        Simulation simulation =
+                new Simulation(1, ClusterShape.createStopped(3, 3, 3, 3, 8), RuleSet.PRODUCTION, KEY_COUNT);
+        SimulatedCluster cluster = simulation.getCluster();
+        simulation.startCluster();
+        simulation.requireOutcome(Commands.createStop("stop"), OUTCOME_STATUS_OK);
+        SimulatedClient reader = cluster.startClient();
+        cluster.getNetwork()
+                .isolateNodes(cluster.getAllNodes().stream()
+                        .filter(node -> !node.isCoordinator())
+                        .map(SimulatedNode::getId)
+                        .toList());
+        simulation.getOperator().requestStepDown(TIMEOUT_MS);
+        simulation.getScheduler().runFor(1_000);
+
+        reader.client().streamSnapshot(0, 30_000, new CountingSink());
+        simulation.getScheduler().runFor(1_000);
+        cluster.getNetwork().unblockAllLinks();
+        simulation.waitUntil("the stream has ended", () -> completedCount + failures.size() == 1);
+
+        assertThat(failures).isEmpty();
     }
 
     /** The simulator's own keys share tags, which would make a single page take longer than the timeout. */

@@ -46,7 +46,10 @@ public record WitnessProgress(LeaderContext context) {
     /** Returns {@code hold} as an operator may see it. */
     public Hold describeHold(Hold hold) {
         return hold.getAcknowledged() && !isWitnessed(hold.getSinceUs())
-                ? hold.toBuilder().clearAcknowledged().build()
+                ? hold.toBuilder()
+                        .clearAcknowledged()
+                        .setAwaitsWitnesses(!context.state().isRolledBack())
+                        .build()
                 : hold;
     }
 

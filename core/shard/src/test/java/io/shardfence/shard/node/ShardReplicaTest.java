@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.ChunkSpace;
+import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.RowChecksums;
+import io.shardfence.protocol.env.ReadPermit;
 import io.shardfence.protocol.env.StateStore;
 import io.shardfence.protocol.wire.CopyBatch;
 import io.shardfence.protocol.wire.CopyCursor;
@@ -31,6 +33,8 @@ import io.shardfence.shard.state.CopySource;
 import io.shardfence.shard.state.RowAddress;
 import io.shardfence.shard.state.ScriptedShard;
 import io.shardfence.shard.state.ShardState;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -78,6 +82,31 @@ class ShardReplicaTest {
 
         assertThat(replica.reads).isEmpty();
         assertThat(takeQueryReply().getCode()).isEqualTo(ResultCode.RESULT_CODE_UNAVAILABLE);
+    }
+
+    @Test
+    void doubtOfOwnershipRevokesReadPermitsAndRefusesFurtherOnes() {
+        ByteString key = ByteString.copyFromUtf8("key");
+        long[] positions = {Positions.hashKey(key)};
+        sendWrite(1, OperationKind.OPERATION_KIND_SET, "key", 1);
+        sendOperation(OperationKind.OPERATION_KIND_GET);
+        completeRead(true);
+        server.scheduler.runFor(100);
+        List<ReadPermit> permits = new ArrayList<>();
+        shard.requestReadPermit(positions, permits::add);
+        completeRead(true);
+        assertThat(permits.get(0).readRow(0, key, 0)).isNotNull();
+
+        shard.requestReadPermit(positions, permits::add);
+        server.scheduler.waitUntil(() -> !replica.reads.isEmpty(), 1_000);
+        replica.propose(ShardEntry.newBuilder().setDoubtOwnership(1).build().toByteString(), null);
+        replica.commitProposals(shard);
+        completeRead(true);
+        shard.requestReadPermit(positions, permits::add);
+        server.scheduler.runFor(100);
+
+        assertThat(permits.get(0).readRow(0, key, 0)).isNull();
+        assertThat(permits.subList(1, permits.size())).containsExactly(ReadPermit.REFUSED, ReadPermit.REFUSED);
     }
 
     /** The new leader may have lost the commit of that move, which the recipient has applied. */
