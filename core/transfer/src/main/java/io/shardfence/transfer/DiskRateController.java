@@ -8,7 +8,8 @@ import java.util.List;
 /**
  * Keeps either the bulk reads or the bulk writes of a disk below the rate at which a queue stands in front of it. One slow
  * operation proves nothing, because disks and threads stall by themselves. A saturated disk delays some operation in
- * every interval.
+ * every interval, and stops doing so below its capacity. A delay that a cut does not end has another cause, so it is tolerated
+ * and the cut is undone. See journal/decisions/move-bottlenecks.md.
  */
 final class DiskRateController {
     private static final int SATURATED_INTERVAL_COUNT = 2;
@@ -33,6 +34,15 @@ final class DiskRateController {
     /** Delay at a lower throughput has another cause. */
     private static final double MIN_BYTES_PER_SECOND = 16 << 20;
 
+    /** A delay that lasts this long has outlasted cuts to less than half of the throughput at which it began. */
+    private static final int MAX_CUT_INTERVAL_COUNT = 40;
+
+    /** Less than the stalls of a throttled disk that is offered twice its quota. */
+    private static final long MAX_TOLERATED_DELAY_US = 35_000;
+
+    /** The tolerated delay halves in 30 s. */
+    private static final double TOLERATED_DELAY_DECAY = 0.9977;
+
     final TokenBucket bucket;
     private final Scheduler clock;
     private final RecentMinimum recentDurationsUs = new RecentMinimum();
@@ -43,6 +53,14 @@ final class DiskRateController {
     private long minDurationUs = Long.MAX_VALUE;
     private long maxDurationUs;
     private int delayedIntervalCount;
+
+    /** The longest delay of the last second of the {@link #delayedIntervalCount} intervals. */
+    private long recentDelayUs;
+
+    /** Whether those intervals began at a rate that an earlier cut had reduced to less than the disk's capacity. */
+    private boolean isDelayedBelowCapacity;
+
+    private double toleratedDelayUs;
     private double cutBytesPerSecond = Double.POSITIVE_INFINITY;
     private long cutTimeMs;
     private double doublingTimeMs = DOUBLING_TIME_MS;
@@ -79,9 +97,7 @@ final class DiskRateController {
         if (!isActive()) {
             lastIdleMs = nowMs;
         }
-        // The operations behind a stall wait for half of it on average.
-        boolean isDelayed = (takeLongestDelayUs(nowMs) - schedulingDelayUs) / 2 > budgetUs;
-        delayedIntervalCount = isDelayed ? delayedIntervalCount + 1 : 0;
+        recordDelay(takeLongestDelayUs(nowMs) - schedulingDelayUs, budgetUs);
         // A delay that outlasts the cuts shows that the disk has become slower than its history says.
         int keptCount =
                 delayedIntervalCount >= AVERAGED_INTERVAL_COUNT ? AVERAGED_INTERVAL_COUNT : HISTORY_INTERVAL_COUNT;
@@ -91,6 +107,34 @@ final class DiskRateController {
         }
         double growth = Math.pow(2, Math.pow((nowMs - cutTimeMs) / doublingTimeMs, 2));
         bucket.setRate(budgetUs == Pacer.UNLIMITED_BUDGET_US ? Double.POSITIVE_INFINITY : cutBytesPerSecond * growth);
+    }
+
+    private void recordDelay(long delayUs, long budgetUs) {
+        toleratedDelayUs *= TOLERATED_DELAY_DECAY;
+        // The operations behind a stall wait for half of it on average.
+        if ((delayUs - toleratedDelayUs) / 2 <= (double) budgetUs) {
+            // Within its first second a delay causes no further cut below the capacity, so it has ended by itself.
+            if (isDelayedBelowCapacity
+                    && delayedIntervalCount >= SATURATED_INTERVAL_COUNT
+                    && delayedIntervalCount < AVERAGED_INTERVAL_COUNT) {
+                undoCut();
+            }
+            delayedIntervalCount = 0;
+            return;
+        }
+        if (delayedIntervalCount == 0) {
+            isDelayedBelowCapacity = bucket.getRate() < cutBytesPerSecond / CUT_FACTOR;
+        }
+        recentDelayUs = delayedIntervalCount % AVERAGED_INTERVAL_COUNT == 0 ? delayUs : Math.max(recentDelayUs, delayUs);
+        if (++delayedIntervalCount == MAX_CUT_INTERVAL_COUNT) {
+            undoCut();
+            delayedIntervalCount = 0;
+        }
+    }
+
+    private void undoCut() {
+        toleratedDelayUs = (double) Math.min(MAX_TOLERATED_DELAY_US, recentDelayUs);
+        cutBytesPerSecond = Double.POSITIVE_INFINITY;
     }
 
     /** The best recent throughput counts, so that stalls with another cause cannot cut the rate again and again. */

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shardfence.fakes.FakeScheduler;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A bulk writer and a log share a disk that admits a quota of bytes in each slice of time, as a throttled virtual disk does. */
 class DiskControllerTest {
@@ -87,6 +89,48 @@ class DiskControllerTest {
         assertThat(pacer.disk.reads.bucket.getRate()).isInfinite();
     }
 
+    /** Such delays came from the host on virtual machines whose disks were a quarter busy. */
+    @ParameterizedTest
+    @ValueSource(doubles = {0.03, 0.1, 0.5})
+    void frequentDelaysThatNoCutEndsCostLittle(double delayedShare) {
+        sliceBytes = Long.MAX_VALUE;
+        addForeignDelays(delayedShare);
+        scheduler.runFor(120_000);
+
+        assertThat(measureMibPerSecond()).isGreaterThanOrEqualTo(450);
+    }
+
+    @Test
+    void longDelaysInEveryIntervalDoNotHoldTheRateAtItsMinimum() {
+        sliceBytes = Long.MAX_VALUE;
+        scheduler.repeat(100, () -> pacer.recordLogSync(90_000));
+        scheduler.runFor(120_000);
+
+        assertThat(measureMibPerSecond()).isGreaterThanOrEqualTo(200);
+    }
+
+    /** An unlimited rate would delay three quarters of the syncs. */
+    @ParameterizedTest
+    @ValueSource(doubles = {0.03, 0.1, 0.5})
+    void saturationIsStillFoundAmongDelaysOfAnotherCause(double delayedShare) {
+        addForeignDelays(delayedShare);
+
+        assertThat(measureMibPerSecond()).isGreaterThanOrEqualTo(45);
+        assertThat(delayedSyncCount).isLessThan(syncCount / 8);
+    }
+
+    @Test
+    void rateMakesRoomForAnotherUserOfTheQuota() {
+        scheduler.runFor(5_000);
+        scheduler.repeat(10, () -> admitBytes(sliceBytes / 25));
+        scheduler.runFor(5_000);
+        syncCount = 0;
+        delayedSyncCount = 0;
+
+        assertThat(measureMibPerSecond()).isBetween(20L, 36L);
+        assertThat(delayedSyncCount).isLessThan(syncCount / 20);
+    }
+
     @Test
     void writesGoOnWhileTheLatencyOfLogSyncsRisesWithoutEnd() {
         sliceBytes = Long.MAX_VALUE;
@@ -134,6 +178,13 @@ class DiskControllerTest {
         pacer.leaseBudgetUs(1_000);
         scheduler.runFor(200);
         assertThat(pacer.getBudgetUs()).isEqualTo(1_000);
+    }
+
+    /** Reports ten log syncs in each interval, of which {@code delayedShare} take 12 to 35 ms. */
+    private void addForeignDelays(double delayedShare) {
+        SplittableRandom random = new SplittableRandom(1);
+        scheduler.repeat(
+                10, () -> pacer.recordLogSync(random.nextDouble() < delayedShare ? random.nextLong(12_000, 35_000) : 500));
     }
 
     private long measureMibPerSecond() {

@@ -135,13 +135,13 @@ final class BulkIo {
         Function<DiskPacer, DiskPacer.Rate> kind = isWrite ? DiskPacer::writes : DiskPacer::reads;
         awaitTurn(kind, byteCount);
         slots.acquireUninterruptibly();
-        long startNs = System.nanoTime();
+        long startNs = ThreadCounters.readBlockedTimeNs();
         try {
             operation.run();
         } finally {
             slots.release();
         }
-        long durationNs = System.nanoTime() - startNs;
+        long durationNs = Math.max(0, ThreadCounters.readBlockedTimeNs() - startNs);
         recordDuration(kind, durationNs);
         DiskPacer current = pacer;
         if (current != null && byteCount == BLOCK_BYTES) {
@@ -191,7 +191,7 @@ final class BulkIo {
 
     @SuppressWarnings("ThreadPriorityCheck") // node-jvm.options maps the priority to a nice value.
     private static Thread createThread(Runnable task) {
-        Thread thread = new Thread(task, "table-io");
+        Thread thread = new Thread(ThreadCounters.wrapThreadBody(task), "table-io");
         thread.setDaemon(true);
         thread.setPriority(Thread.MIN_PRIORITY);
         return thread;

@@ -1,6 +1,7 @@
 package io.shardfence.storage.rocks.database;
 
 import io.shardfence.storage.StorageException;
+import io.shardfence.storage.table.ThreadCounters;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -165,7 +166,7 @@ public final class StoreThreads {
         @SuppressWarnings("ThreadPriorityCheck") // node-jvm.options maps the priority to a nice value.
         private Pool(String name, int threadCount, int priority) {
             ThreadFactory factory = task -> {
-                Thread thread = new Thread(task, "state-" + name);
+                Thread thread = new Thread(ThreadCounters.wrapThreadBody(task), "state-" + name);
                 thread.setDaemon(true);
                 thread.setPriority(priority);
                 return thread;

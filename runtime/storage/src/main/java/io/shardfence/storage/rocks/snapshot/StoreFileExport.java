@@ -9,6 +9,7 @@ import io.shardfence.storage.rocks.database.LiveTable;
 import io.shardfence.storage.rocks.database.StateDatabase;
 import io.shardfence.storage.rocks.database.TableEntries;
 import io.shardfence.storage.table.MemoryFile;
+import io.shardfence.storage.table.ThreadCounters;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -115,7 +116,7 @@ final class StoreFileExport {
         }
         long byteCount = 0;
         long pacedByteCount = 0;
-        long pacedTimeNs = System.nanoTime();
+        long pacedTimeNs = ThreadCounters.readBlockedTimeNs();
         byte[] lastKey = null;
         try (TableWriter writer = new TableWriter()) {
             for (Source source;
@@ -135,9 +136,9 @@ final class StoreFileExport {
                     }
                 }
                 if (byteCount - pacedByteCount >= StateDatabase.READAHEAD_BYTES) {
-                    context.tableFiles().paceRead(byteCount - pacedByteCount, System.nanoTime() - pacedTimeNs);
+                    context.tableFiles().paceRead(byteCount - pacedByteCount, Math.max(0, ThreadCounters.readBlockedTimeNs() - pacedTimeNs));
                     pacedByteCount = byteCount;
-                    pacedTimeNs = System.nanoTime();
+                    pacedTimeNs = ThreadCounters.readBlockedTimeNs();
                 }
                 if (source.entries().advance()) {
                     queue.add(source);
