@@ -125,7 +125,8 @@ final class DiskRateController {
         if (delayedIntervalCount == 0) {
             isDelayedBelowCapacity = bucket.getRate() < cutBytesPerSecond / CUT_FACTOR;
         }
-        recentDelayUs = delayedIntervalCount % AVERAGED_INTERVAL_COUNT == 0 ? delayUs : Math.max(recentDelayUs, delayUs);
+        recentDelayUs =
+                delayedIntervalCount % AVERAGED_INTERVAL_COUNT == 0 ? delayUs : Math.max(recentDelayUs, delayUs);
         if (++delayedIntervalCount == MAX_CUT_INTERVAL_COUNT) {
             undoCut();
             delayedIntervalCount = 0;

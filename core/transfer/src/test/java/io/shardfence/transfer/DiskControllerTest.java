@@ -184,7 +184,8 @@ class DiskControllerTest {
     private void addForeignDelays(double delayedShare) {
         SplittableRandom random = new SplittableRandom(1);
         scheduler.repeat(
-                10, () -> pacer.recordLogSync(random.nextDouble() < delayedShare ? random.nextLong(12_000, 35_000) : 500));
+                10,
+                () -> pacer.recordLogSync(random.nextDouble() < delayedShare ? random.nextLong(12_000, 35_000) : 500));
     }
 
     private long measureMibPerSecond() {

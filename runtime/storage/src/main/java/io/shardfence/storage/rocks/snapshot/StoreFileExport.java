@@ -136,7 +136,10 @@ final class StoreFileExport {
                     }
                 }
                 if (byteCount - pacedByteCount >= StateDatabase.READAHEAD_BYTES) {
-                    context.tableFiles().paceRead(byteCount - pacedByteCount, Math.max(0, ThreadCounters.readBlockedTimeNs() - pacedTimeNs));
+                    context.tableFiles()
+                            .paceRead(
+                                    byteCount - pacedByteCount,
+                                    Math.max(0, ThreadCounters.readBlockedTimeNs() - pacedTimeNs));
                     pacedByteCount = byteCount;
                     pacedTimeNs = ThreadCounters.readBlockedTimeNs();
                 }
