@@ -245,6 +245,36 @@ class RepositoryJobTest {
     }
 
     @Test
+    void pruneReadsOnEveryServerAndDeletesNothingBeforeTheLastShare() {
+        for (String job : List.of("first", "second")) {
+            submitBackup(job);
+            awaitEnd(job);
+        }
+        Set<Integer> readingServers = new TreeSet<>();
+        cluster.getNetwork().addFilter((sender, receiver, lane, message) -> {
+            if (message.getJob().getCalls().getCallsList().stream()
+                    .anyMatch(call -> call.getTask().getCheckLayers().getReadsRows())) {
+                readingServers.add(receiver);
+            }
+            return true;
+        });
+        dropsCall = call -> call.getTask().getCheckLayers().getIndex() == 1;
+        submitJob(
+                JOB,
+                BeginRepositoryJobCommand.newBuilder()
+                        .setPrune(PruneSpec.newBuilder().setKeep(1)));
+        waitForJob(JOB, job -> job.getWaitingFor().contains("read the unverified files"));
+        simulation.getScheduler().runFor(10_000);
+        assertThat(repository.listPublishedIds()).hasSize(2);
+
+        crashCoordinatorLeader();
+        dropsCall = call -> false;
+
+        assertThat(awaitEnd(JOB).getResult().getPrune().getDeletedList()).hasSize(1);
+        assertThat(readingServers).hasSize(SERVER_COUNT);
+    }
+
+    @Test
     void pruneDeletesItsLoggedListAfterAFailover() {
         for (String job : List.of("first", "second")) {
             submitBackup(job);

@@ -84,8 +84,9 @@ final class BackupCutter {
                         }
                     });
         }
-        driver.continueWith(() -> driver.runTask(
-                RepositoryTask.newBuilder().setPrepareBackup(prepare.setTimeUs(context.getNowUs())),
+        driver.continueWith(() -> CheckedTasks.runTask(
+                driver,
+                RepositoryTask.newBuilder().setPrepareBackup(prepare.setTimeUs(context.getNowUs())).build(),
                 this::beginBackup));
         job.requestAdvance();
     }

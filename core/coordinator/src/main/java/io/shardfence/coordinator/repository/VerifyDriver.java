@@ -15,7 +15,7 @@ final class VerifyDriver extends StagedDriver {
     private static final String READING = "reading";
     private static final String RECORDING = "recording";
     /** Each item reads the backup's layers again, so more items would cost more than a failover repeats. */
-    private static final int ITEMS_PER_SERVER = 4;
+    static final int ITEMS_PER_SERVER = 4;
 
     private final VerifySpec spec;
 

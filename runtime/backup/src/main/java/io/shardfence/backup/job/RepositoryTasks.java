@@ -48,13 +48,7 @@ public final class RepositoryTasks {
                     .setMerge(mergeLocally(new MergeSteps(repository), job.getMerge()))
                     .build();
         } else if (job.hasPrune()) {
-            PrunePlan plan = runTask(
-                            repository,
-                            RepositoryTask.newBuilder()
-                                    .setPlanPrune(job.getPrune())
-                                    .build(),
-                            notices)
-                    .getPrunePlan();
+            PrunePlan plan = new Pruner(repository, new Catalog(repository)).planPrune(job.getPrune());
             return runTask(
                             repository,
                             RepositoryTask.newBuilder().setExecutePrune(plan).build(),
@@ -138,14 +132,14 @@ public final class RepositoryTasks {
             throws IOException, InterruptedException {
         Catalog catalog = new Catalog(repository);
         BackupSteps steps = new BackupSteps(repository, notices);
-        Pruner pruner = new Pruner(repository, catalog, task.getChecksOnlySuccessors(), task.getFindings());
+        Pruner pruner = new Pruner(repository, catalog, task.getChecksOnlySuccessors());
         TaskResult.Builder result = TaskResult.newBuilder();
         switch (task.getKindCase()) {
             case PROBE ->
                 result.addAllPendingIds(catalog.listPendingIds())
                         .setHasBackups(!catalog.listBackupIds().isEmpty());
             case MARK -> result.setHasMarker(JobMarkers.markRepository(repository, task.getMark()));
-            case PREPARE_BACKUP -> result.setPrepared(steps.prepareBackup(task.getPrepareBackup()));
+            case PREPARE_BACKUP -> result = steps.tryPrepare(task.getPrepareBackup(), task.getFindings());
             case COLLECT_PARTS -> steps.collectParts(task.getCollectParts()).ifPresent(result::setBaseDamage);
             case ASSEMBLE_BACKUP -> steps.assembleBackup(task.getAssembleBackup());
             case PUBLISH_BACKUP ->
@@ -177,9 +171,8 @@ public final class RepositoryTasks {
             }
             case PUBLISH_MERGE ->
                 result.getResultBuilder().setMerge(new MergeSteps(repository).publishMerge(task.getPublishMerge()));
-            case LIST_PRUNE_LAYERS -> result.addAllLayers(pruner.listCheckedLayers(task.getListPruneLayers()));
-            case CHECK_LAYERS -> result.setFindings(LayerChecks.checkShare(repository, task.getCheckLayers()));
-            case PLAN_PRUNE -> result.setPrunePlan(pruner.planPrune(task.getPlanPrune()));
+            case CHECK_LAYERS -> result.setFindings(LayerChecks.checkShare(repository, task.getCheckLayers(), notices));
+            case PLAN_PRUNE -> result = pruner.tryPlan(task.getPlanPrune(), task.getFindings());
             case EXECUTE_PRUNE -> result.getResultBuilder().setPrune(pruner.executePlan(task.getExecutePrune()));
             case KIND_NOT_SET -> throw new IOException("the task has no kind that this version knows");
         }

@@ -96,23 +96,24 @@ public final class ServerWorkers implements BackupWorkers {
     @Override
     public Scheduler.Cancellable startTask(RepositoryTask task, BiConsumer<WorkProgress, TaskResult> listener) {
         AtomicReference<TaskResult> result = new AtomicReference<>(TaskResult.getDefaultInstance());
+        boolean verifies = task.hasVerifyItem() || task.getCheckLayers().getReadsRows();
         Work work = (repository, reporter) -> {
             TokenBucket limit = readLimit;
-            if (limit != null && (task.hasVerifyItem() || task.hasMergeItem())) {
+            if (limit != null && (verifies || task.hasMergeItem())) {
                 repository.limitReads(limit);
             }
             result.set(RepositoryTasks.runForJob(repository, task));
             return WorkProgress.newBuilder();
         };
         return startTask(
-                task.hasVerifyItem() ? verifyThreads : task.hasMergeItem() ? mergeThreads : taskThreads,
+                verifies ? verifyThreads : task.hasMergeItem() ? mergeThreads : taskThreads,
                 task.getRepository(),
                 progress -> listener.accept(progress, Objects.requireNonNull(result.get())),
                 reporter -> {
                     WorkProgress.Builder progress = runWork(task.getRepository(), work, reporter);
                     // The command can verify or prune by itself, so it does not wait for a mount.
                     return progress.setRejected(progress.getLacksRepository()
-                            && (task.hasPlanVerify() || task.hasListPruneLayers() || task.hasPlanMerge()));
+                            && (task.hasPlanVerify() || task.hasPlanPrune() || task.hasPlanMerge()));
                 });
     }
 

@@ -1,5 +1,8 @@
 package io.shardfence.backup.repository;
 
+import io.shardfence.protocol.wire.TaskResult;
+import io.shardfence.protocol.wire.LayerFindings;
+import io.shardfence.protocol.wire.CheckLayers;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.backup.BackupCut;
 import io.shardfence.api.backup.Failures;
@@ -47,20 +50,37 @@ public final class BackupSteps {
         this.notices = notices;
     }
 
-    /** Each call begins a backup with another id, so a delayed one cannot change the base of the job's backup. */
-    public PreparedBackup prepareBackup(PrepareBackup request) throws IOException, InterruptedException {
-        for (String id : request.getAbandonedIdsList()) {
-            notices.accept("discarding the unfinished backup " + id);
-            catalog.discardPending(id);
+    /** As {@link #prepareBackup}, once it has completed the committed backups. If {@code findings} do not cover their layers, it returns only the check that it requires. */
+    public TaskResult.Builder tryPrepare(PrepareBackup request, LayerFindings findings)
+            throws IOException, InterruptedException {
+        LayerChecks checks = new LayerChecks(findings);
+        List<String> completeIds = new ArrayList<>();
+        for (String id : request.getCommittedIdsList()) {
+            if (isAwaitingManifest(id, checks)) {
+                completeIds.add(id);
+            }
+        }
+        Optional<CheckLayers> check = checks.findRequiredCheck();
+        if (check.isPresent()) {
+            return TaskResult.newBuilder().setRequiredCheck(check.get()).setFindings(findings);
         }
         for (String id : request.getCommittedIdsList()) {
             // After a commit decision, only a prune may delete its files.
-            if (catalog.isAwaitingManifest(id)) {
+            if (completeIds.contains(id)) {
                 notices.accept("completing the unfinished backup " + id);
                 publishBackup(id);
             } else {
                 catalog.retirePending(id);
             }
+        }
+        return TaskResult.newBuilder().setPrepared(prepareBackup(request));
+    }
+
+    /** Discards the abandoned backups. Each call begins a backup with another id, so a delayed one cannot change the base of the job's backup. */
+    PreparedBackup prepareBackup(PrepareBackup request) throws IOException {
+        for (String id : request.getAbandonedIdsList()) {
+            notices.accept("discarding the unfinished backup " + id);
+            catalog.discardPending(id);
         }
         String id = catalog.createBackupId(request.getTimeUs());
         BackupManifest base = writePending(id, request);
@@ -159,6 +179,22 @@ public final class BackupSteps {
                             + ", which had only one live replica when they were uploaded; once they are repaired, run `backup --full`");
         }
         return manifest;
+    }
+
+    /** Returns whether the pending backup lacks only its manifest. */
+    private boolean isAwaitingManifest(String id, LayerChecks checks) throws IOException, InterruptedException {
+        Optional<PendingBackup> pending = catalog.findUnpublished(id);
+        try {
+            if (pending.isPresent() && pending.get().hasAssembled()) {
+                pending.get().getAssembled().getLayersList().forEach(checks::requireFiles);
+            } else if (pending.isPresent()) {
+                // A job commits only after the assembly, so this backup is of release 0.6.2 or of another history.
+                catalog.createManifest(pending.get());
+            }
+            return pending.isPresent();
+        } catch (AdminException e) {
+            return false;
+        }
     }
 
     private List<PartSummary> readParts(String id, int shardCount) throws IOException, InterruptedException {

@@ -46,10 +46,7 @@ public final class BackupVerifier {
         List<PartSummary> share = selectShare(parts, item);
         FileCheck.checkParts(repository, share);
         if (item.getSpec().getOnlyNew()) {
-            for (PartSummary part : records.listUnverified(share)) {
-                FileCheck.readPart(repository, part, counter);
-                writeRecord(part);
-            }
+            readUnverified(share, counter);
         } else if (!item.getSpec().getQuick()) {
             try {
                 readRows(manifest, item, counter);
@@ -60,6 +57,14 @@ public final class BackupVerifier {
             }
         }
         return counter;
+    }
+
+    /** Reads and records those of {@code parts} without a current record. Throws an {@link AdminException} that names a damaged file. */
+    void readUnverified(List<PartSummary> parts, RowCounter counter) throws IOException, InterruptedException {
+        for (PartSummary part : records.listUnverified(parts)) {
+            FileCheck.readPart(repository, part, counter);
+            writeRecord(part);
+        }
     }
 
     private void readRows(BackupManifest manifest, VerifyItem item, RowCounter counter)

@@ -52,7 +52,17 @@ public final class Catalog {
             List<String> pendingIds,
             List<String> backupIds,
             List<String> historyStartIds,
-            List<RestorePin> pins) {}
+            List<RestorePin> pins) {
+        /** Returns this listing without the finished backups above {@code maxBackupId}, as if they had not been published yet. */
+        Listing excludeBackupsAfter(String maxBackupId) {
+            return new Listing(
+                    dataIds,
+                    pendingIds,
+                    backupIds.stream().filter(id -> id.compareTo(maxBackupId) <= 0).toList(),
+                    historyStartIds,
+                    pins);
+        }
+    }
 
     public Catalog(Repository repository) {
         this.repository = repository;
@@ -312,19 +322,13 @@ public final class Catalog {
         }
     }
 
-    /** Returns whether the pending backup lacks only its manifest. */
-    public boolean isAwaitingManifest(String backupId) throws IOException, InterruptedException {
+    /** Returns the record of a pending backup that has its cuts and no manifest. A damaged record or manifest counts as none. */
+    Optional<PendingBackup> findUnpublished(String backupId) throws IOException {
         try {
-            Optional<PendingBackup> pending = findPending(backupId);
-            if (pending.isEmpty()
-                    || pending.get().getCutsCount() == 0
-                    || findManifest(backupId).isPresent()) {
-                return false;
-            }
-            createManifest(pending.get());
-            return true;
+            Optional<PendingBackup> pending = findPending(backupId).filter(found -> found.getCutsCount() > 0);
+            return pending.isPresent() && findManifest(backupId).isEmpty() ? pending : Optional.empty();
         } catch (AdminException e) {
-            return false;
+            return Optional.empty();
         }
     }
 

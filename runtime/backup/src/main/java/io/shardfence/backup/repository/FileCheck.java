@@ -55,14 +55,6 @@ public final class FileCheck {
         });
     }
 
-    /** As {@link #readPart}, for several parts at a time. */
-    static void checkBlocks(Repository repository, List<PartSummary> parts) throws IOException, InterruptedException {
-        ParallelTasks.runTasks(parts, part -> {
-            readPart(repository, part, new RowCounter());
-            return part;
-        });
-    }
-
     /** Reads every block of a part, and throws an {@link io.shardfence.api.admin.AdminException} that names a damaged file. */
     static void readPart(Repository repository, PartSummary summary, RowCounter counter)
             throws IOException, InterruptedException {

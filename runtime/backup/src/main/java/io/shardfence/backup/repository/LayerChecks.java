@@ -1,63 +1,132 @@
 package io.shardfence.backup.repository;
 
+import java.util.ArrayList;
 import io.shardfence.api.admin.AdminException;
+import io.shardfence.api.backup.Failures;
+import io.shardfence.api.backup.ParallelTasks;
+import io.shardfence.api.backup.RowCounter;
+import io.shardfence.protocol.Findings;
 import io.shardfence.protocol.wire.BlobReference;
 import io.shardfence.protocol.wire.CheckLayers;
+import io.shardfence.protocol.wire.LayerFinding;
 import io.shardfence.protocol.wire.LayerFindings;
 import io.shardfence.protocol.wire.PartSummary;
 import java.io.IOException;
-import java.util.HashSet;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Checks the files and verification records of layers for one prune. It skips what the servers have just found in their shares. */
+/**
+ * Answers one task's questions about layers from the findings of all servers, without any I/O. It assumes that a layer without a finding
+ * is intact, and collects such layers. So the task's conclusion is valid only if {@link #findRequiredCheck} is empty.
+ */
 public final class LayerChecks {
-    private final Repository repository;
-    private final VerificationRecords records;
-    private final Set<String> completeLayers;
-    private final Set<String> verifiedLayers;
+    private final Map<String, LayerFinding> findingsByLayer = new HashMap<>();
+    private final Set<BlobReference> uncheckedLayers = new LinkedHashSet<>();
+    private final Set<BlobReference> unreadLayers = new LinkedHashSet<>();
 
-    LayerChecks(Repository repository, LayerFindings findings) {
-        this.repository = repository;
-        records = new VerificationRecords(repository);
-        completeLayers = new HashSet<>(findings.getCompleteLayersList());
-        verifiedLayers = Set.copyOf(findings.getVerifiedLayersList());
+    LayerChecks(LayerFindings findings) {
+        findings.getLayersList().forEach(finding -> findingsByLayer.put(finding.getLayer(), finding));
     }
 
-    /** Damage only leaves its layer out of the result, because the plan decides whether it matters. */
-    public static LayerFindings checkShare(Repository repository, CheckLayers item)
+    /** Returns a finding for each layer of {@code item}. Damage is no failure, because the task that requires the check decides whether it matters. */
+    public static LayerFindings checkShare(Repository repository, CheckLayers item, Consumer<String> notices)
             throws IOException, InterruptedException {
         VerificationRecords records = new VerificationRecords(repository);
+        BackupVerifier verifier = new BackupVerifier(repository, records, notices);
         LayerFindings.Builder findings = LayerFindings.newBuilder();
         for (BlobReference layer : item.getLayersList()) {
+            LayerFinding.Builder finding = findings.addLayersBuilder().setLayer(layer.getFile());
+            List<PartSummary> share;
             try {
-                List<PartSummary> share = FileCheck.selectShare(
+                share = FileCheck.selectShare(
                         FileCheck.listParts(repository, List.of(layer)), item.getIndex(), item.getItemCount());
                 FileCheck.checkParts(repository, share);
-                findings.addCompleteLayers(layer.getFile());
-                if (records.listUnverified(share).isEmpty()) {
-                    findings.addVerifiedLayers(layer.getFile());
-                }
             } catch (AdminException e) {
-                // The plan checks this layer itself, and names the file.
+                finding.setFileDamage(e.getOutcome().getReason());
+                continue;
+            }
+            try {
+                if (item.getReadsRows()) {
+                    verifier.readUnverified(share, new RowCounter());
+                }
+                finding.setVerified(
+                        item.getReadsRows() || records.listUnverified(share).isEmpty());
+            } catch (AdminException e) {
+                finding.setRowDamage(e.getOutcome().getReason());
             }
         }
         return findings.build();
     }
 
+    /** Runs all shares of {@code check} in this process, and returns {@code earlier} with their findings. */
+    static LayerFindings checkLocally(
+            Repository repository, CheckLayers check, LayerFindings earlier, Consumer<String> notices)
+            throws IOException, InterruptedException {
+        // A share checks its files on several threads, but reads its rows on one.
+        CheckLayers.Builder item = check.toBuilder().setItemCount(check.getReadsRows() ? ParallelTasks.THREAD_COUNT : 1);
+        return Findings.addShares(
+                earlier,
+                ParallelTasks.runTasks(
+                        IntStream.range(0, item.getItemCount())
+                                .mapToObj(index -> item.setIndex(index).build())
+                                .toList(),
+                        share -> checkShare(repository, share, notices)));
+    }
+
+    /** Returns the check that tests the assumptions made so far. Rows are read last, because a record or a missing file may spare that. */
+    Optional<CheckLayers> findRequiredCheck() {
+        boolean readsRows = uncheckedLayers.isEmpty();
+        return Optional.of(CheckLayers.newBuilder()
+                        .addAllLayers(readsRows ? unreadLayers : uncheckedLayers)
+                        .setReadsRows(readsRows)
+                        .build())
+                .filter(check -> check.getLayersCount() > 0);
+    }
+
     /** Throws an {@link AdminException} that names a missing or truncated file. */
-    void requireFiles(BlobReference layer) throws IOException, InterruptedException {
-        if (!completeLayers.contains(layer.getFile())) {
-            FileCheck.checkLayers(repository, List.of(layer));
-            completeLayers.add(layer.getFile());
+    void requireFiles(BlobReference layer) {
+        LayerFinding finding = findFinding(layer);
+        if (finding != null && !finding.getFileDamage().isEmpty()) {
+            throw Failures.createRejected(finding.getFileDamage());
         }
     }
 
-    /** As {@link #requireFiles}, because a record does not show that its files still exist. Returns the parts without a current record. */
-    List<PartSummary> listUnverified(BlobReference layer) throws IOException, InterruptedException {
+    /** Throws as {@link #requireFiles} does, because a record does not show that its files still exist. */
+    boolean isVerified(BlobReference layer) {
         requireFiles(layer);
-        return verifiedLayers.contains(layer.getFile())
-                ? List.of()
-                : records.listUnverified(FileCheck.listParts(repository, List.of(layer)));
+        LayerFinding finding = findFinding(layer);
+        return finding == null || finding.getVerified();
+    }
+
+    /** Names a missing, truncated or corrupt file of {@code layers}. If none is known, the parts without a verification record must be read. */
+    Optional<String> findDamage(List<BlobReference> layers) {
+        List<BlobReference> unverifiedLayers = new ArrayList<>();
+        for (BlobReference layer : layers) {
+            LayerFinding finding = findFinding(layer);
+            if (finding != null && !finding.getVerified()) {
+                String damage = finding.getFileDamage().isEmpty() ? finding.getRowDamage() : finding.getFileDamage();
+                if (!damage.isEmpty()) {
+                    return Optional.of(damage);
+                }
+                unverifiedLayers.add(layer);
+            }
+        }
+        unreadLayers.addAll(unverifiedLayers);
+        return Optional.empty();
+    }
+
+    private @Nullable LayerFinding findFinding(BlobReference layer) {
+        LayerFinding finding = findingsByLayer.get(layer.getFile());
+        if (finding == null) {
+            uncheckedLayers.add(layer);
+        }
+        return finding;
     }
 }

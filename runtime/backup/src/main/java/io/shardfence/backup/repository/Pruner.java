@@ -1,5 +1,6 @@
 package io.shardfence.backup.repository;
 
+import io.shardfence.protocol.wire.TaskResult;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.backup.Failures;
 import io.shardfence.protocol.wire.BackupManifest;
@@ -30,15 +31,13 @@ public final class Pruner {
     private final Catalog catalog;
 
     private final boolean checksOnlySuccessors;
-    private final LayerChecks checks;
 
     public Pruner(Repository repository, Catalog catalog) {
-        this(repository, catalog, false, LayerFindings.getDefaultInstance());
+        this(repository, catalog, false);
     }
 
     /** With {@code checksOnlySuccessors}, the cost of a plan does not grow with the backups to keep, of which a schedule has hundreds. */
-    public Pruner(Repository repository, Catalog catalog, boolean checksOnlySuccessors, LayerFindings findings) {
-        checks = new LayerChecks(repository, findings);
+    public Pruner(Repository repository, Catalog catalog, boolean checksOnlySuccessors) {
         this.checksOnlySuccessors = checksOnlySuccessors;
         this.repository = repository;
         this.catalog = catalog;
@@ -46,12 +45,38 @@ public final class Pruner {
 
     /**
      * Selects for deletion the backups that are neither pinned nor retained in their history, and those in {@code spec.delete} with their
-     * pins. It changes nothing, and fails if a backup to keep lacks a file, or if the plan could delete the last intact backup of a history.
+     * pins. It writes only verification records, and fails if a backup to keep lacks a file, or if the plan could delete the last intact
+     * backup of a history. This process runs the checks.
      */
     public PrunePlan planPrune(PruneSpec spec) throws IOException, InterruptedException {
+        TaskResult.Builder result = tryPlan(spec, LayerFindings.getDefaultInstance());
+        while (result.hasRequiredCheck()) {
+            // A record that cannot be written only makes a later prune read its part again.
+            result = tryPlan(
+                    spec,
+                    LayerChecks.checkLocally(repository, result.getRequiredCheck(), result.getFindings(), notice -> {}));
+        }
+        return result.getPrunePlan();
+    }
+
+    /** As {@link #planPrune}, but checks no layer. Returns the plan if {@code findings} prove it, and otherwise the check that it requires. */
+    public TaskResult.Builder tryPlan(PruneSpec spec, LayerFindings findings) throws IOException {
+        spec.getDeleteList().forEach(Catalog::checkId);
+        Catalog.Listing listing = catalog.listContents();
+        String maxBackupId = findings.hasMaxBackupId()
+                ? findings.getMaxBackupId()
+                : listing.backupIds().stream().max(String::compareTo).orElse("");
+        LayerChecks checks = new LayerChecks(findings);
+        PrunePlan plan = draftPlan(spec, listing.excludeBackupsAfter(maxBackupId), checks);
+        return checks.findRequiredCheck()
+                .map(check -> TaskResult.newBuilder()
+                        .setRequiredCheck(check)
+                        .setFindings(findings.toBuilder().setMaxBackupId(maxBackupId)))
+                .orElseGet(() -> TaskResult.newBuilder().setPrunePlan(plan));
+    }
+
+    private PrunePlan draftPlan(PruneSpec spec, Catalog.Listing before, LayerChecks checks) throws IOException {
         List<String> forcedIds = spec.getDeleteList();
-        forcedIds.forEach(Catalog::checkId);
-        Catalog.Listing before = catalog.listContents();
         List<RestorePin> pins = before.pins().stream()
                 .filter(pin -> !forcedIds.contains(pin.backupId()))
                 .toList();
@@ -62,9 +87,9 @@ public final class Pruner {
         for (int index = 0; index < histories.size(); index++) {
             List<String> ids = histories.get(index);
             if (index < histories.size() - 1) {
-                earlierHistoryIds.addAll(selectEarlierBackups(excludeIds(ids, forcedIds), spec, pinnedIds));
+                earlierHistoryIds.addAll(selectEarlierBackups(excludeIds(ids, forcedIds), spec, pinnedIds, checks));
             } else {
-                newestIds.addAll(selectCurrentBackups(ids, spec, pinnedIds));
+                newestIds.addAll(selectCurrentBackups(ids, spec, pinnedIds, checks));
             }
         }
         newestIds.addAll(earlierHistoryIds);
@@ -84,21 +109,6 @@ public final class Pruner {
                 .addAllEarlierHistoryIds(earlierHistoryIds)
                 .addAllNeededDataIds(new TreeSet<>(neededIds))
                 .build();
-    }
-
-    /** Returns the layers that a plan for {@code spec} will probably check, so that the servers can share that work. */
-    public List<BlobReference> listCheckedLayers(PruneSpec spec) throws IOException {
-        List<List<String>> histories = BackupHistories.groupBackups(catalog.listContents());
-        List<String> ids = histories.isEmpty() ? List.of() : histories.get(histories.size() - 1);
-        List<String> keptIds = Retention.selectBackups(ids, spec);
-        Set<String> checkedIds = selectCheckedIds(excludeIds(ids, keptIds), keptIds);
-        if (!checkedIds.isEmpty()) {
-            checkedIds.add(keptIds.get(keptIds.size() - 1));
-        }
-        return readManifests(List.copyOf(checkedIds)).stream()
-                .flatMap(manifest -> manifest.getLayersList().stream())
-                .distinct()
-                .toList();
     }
 
     /** Deletes the backups of {@code plan}, and then the files that nothing needs. It can be interrupted and repeated. */
@@ -156,8 +166,8 @@ public final class Pruner {
     }
 
     /** Returns the backups to keep of the newest history, {@code ids}, once they are proved to replace the others. */
-    private List<String> selectCurrentBackups(List<String> ids, PruneSpec spec, List<String> pinnedIds)
-            throws IOException, InterruptedException {
+    private List<String> selectCurrentBackups(List<String> ids, PruneSpec spec, List<String> pinnedIds, LayerChecks checks)
+            throws IOException {
         List<String> forcedIds = spec.getDeleteList();
         List<String> keptIds = Retention.selectBackups(ids, spec);
         if (keptIds.stream().anyMatch(forcedIds::contains)) {
@@ -166,18 +176,18 @@ public final class Pruner {
         }
         List<String> prunedIds = new ArrayList<>(excludeIds(excludeIds(ids, keptIds), pinnedIds));
         prunedIds.addAll(forcedIds);
-        checkSuccessors(prunedIds, keptIds);
+        checkSuccessors(prunedIds, keptIds, checks);
         return keptIds;
     }
 
     /** As {@link #selectCurrentBackups}, for an earlier history. Its files are checked only if it loses a backup. */
-    private List<String> selectEarlierBackups(List<String> ids, PruneSpec spec, List<String> pinnedIds)
-            throws IOException, InterruptedException {
+    private List<String> selectEarlierBackups(List<String> ids, PruneSpec spec, List<String> pinnedIds, LayerChecks checks)
+            throws IOException {
         List<String> keptIds = Retention.selectBackups(ids, spec);
         List<String> prunedIds = excludeIds(excludeIds(ids, keptIds), pinnedIds);
         try {
             if (!prunedIds.isEmpty()) {
-                checkSuccessors(prunedIds, keptIds);
+                checkSuccessors(prunedIds, keptIds, checks);
             }
             return keptIds;
         } catch (AdminException e) {
@@ -186,8 +196,8 @@ public final class Pruner {
         }
     }
 
-    private void checkSuccessors(List<String> prunedIds, List<String> keptIds)
-            throws IOException, InterruptedException {
+    private void checkSuccessors(List<String> prunedIds, List<String> keptIds, LayerChecks checks)
+            throws IOException {
         List<BackupManifest> kept = readManifests(keptIds);
         Set<String> checkedIds = selectCheckedIds(prunedIds, keptIds);
         for (BackupManifest manifest : kept) {
@@ -197,7 +207,7 @@ public final class Pruner {
                 }
             }
         }
-        requireIntactSuccessor(prunedIds, kept);
+        requireIntactSuccessor(prunedIds, kept, checks);
     }
 
     private Set<String> selectCheckedIds(List<String> prunedIds, List<String> keptIds) {
@@ -237,10 +247,10 @@ public final class Pruner {
 
     /**
      * Fails unless some kept backup is intact whenever a pruned one is. Damage in a layer that all pruned backups share
-     * would have ruined them too, so only the other layers count. Of those it reads the parts without a verification record.
+     * would have ruined them too, so only the other layers count. Of those, the parts without a verification record must be read.
      */
-    private void requireIntactSuccessor(List<String> prunedIds, List<BackupManifest> kept)
-            throws IOException, InterruptedException {
+    private void requireIntactSuccessor(List<String> prunedIds, List<BackupManifest> kept, LayerChecks checks)
+            throws IOException {
         List<Set<String>> prunedDirectories = new ArrayList<>();
         for (String id : prunedIds) {
             try {
@@ -257,21 +267,14 @@ public final class Pruner {
         }
         Predicate<BlobReference> isUnshared = layer -> !prunedDirectories.stream()
                 .allMatch(directories -> directories.contains(FileCheck.getDirectory(layer)));
-        if (hasVerifiedBackup(kept, isUnshared)) {
+        if (hasVerifiedBackup(kept, isUnshared, checks)) {
             return;
         }
-        Map<BlobReference, Optional<String>> damageByLayer = new HashMap<>();
         Set<String> damages = new TreeSet<>();
         for (BackupManifest manifest : kept) {
-            Optional<String> damage = Optional.empty();
-            // Oldest first, so that known damage is met before a new layer is read.
-            for (int index = manifest.getLayersCount() - 1; index >= 0 && damage.isEmpty(); index--) {
-                BlobReference layer = manifest.getLayers(index);
-                if (isUnshared.test(layer)) {
-                    damage = damageByLayer.containsKey(layer) ? damageByLayer.get(layer) : findDamage(layer);
-                    damageByLayer.put(layer, damage);
-                }
-            }
+            List<BlobReference> layers =
+                    manifest.getLayersList().stream().filter(isUnshared).toList();
+            Optional<String> damage = checks.findDamage(layers);
             if (damage.isEmpty()) {
                 return;
             }
@@ -285,9 +288,7 @@ public final class Pruner {
      * Returns whether some manifest has records for all its {@code isRelevant} layers. It begins with the newest, because {@code verify
      * --new} keeps only the records of recent backups current. A schedule may have published others since that verification.
      */
-    private boolean hasVerifiedBackup(List<BackupManifest> manifests, Predicate<BlobReference> isRelevant)
-            throws IOException, InterruptedException {
-
+    private static boolean hasVerifiedBackup(List<BackupManifest> manifests, Predicate<BlobReference> isRelevant, LayerChecks checks) {
         Set<BlobReference> verifiedLayers = new HashSet<>();
         Set<BlobReference> unverifiedLayers = new HashSet<>();
         for (int index = manifests.size() - 1; index >= 0; index--) {
@@ -296,7 +297,7 @@ public final class Pruner {
                     .toList();
             for (BlobReference layer : layers) {
                 if (!verifiedLayers.contains(layer) && Collections.disjoint(unverifiedLayers, layers)) {
-                    (checks.listUnverified(layer).isEmpty() ? verifiedLayers : unverifiedLayers).add(layer);
+                    (checks.isVerified(layer) ? verifiedLayers : unverifiedLayers).add(layer);
                 }
             }
             if (verifiedLayers.containsAll(layers)) {
@@ -304,15 +305,6 @@ public final class Pruner {
             }
         }
         return false;
-    }
-
-    private Optional<String> findDamage(BlobReference layer) throws IOException, InterruptedException {
-        try {
-            FileCheck.checkBlocks(repository, checks.listUnverified(layer));
-            return Optional.empty();
-        } catch (AdminException e) {
-            return Optional.of(e.getOutcome().getReason());
-        }
     }
 
     /** Returns the ids whose directories in {@code data} those backups and pins need. {@code dataIds} lists that directory. */

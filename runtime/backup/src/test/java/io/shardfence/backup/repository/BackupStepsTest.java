@@ -1,5 +1,9 @@
 package io.shardfence.backup.repository;
 
+import io.shardfence.protocol.wire.LayerFindings;
+import io.shardfence.protocol.wire.TaskResult;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -108,6 +112,31 @@ class BackupStepsTest {
         assertThatThrownBy(() -> steps.assembleBackup(
                         uploadRows(prepareBackup(), 2, false, "key").build()))
                 .hasMessageContaining("no shard claims");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void committedBackupIsCompletedOnlyAfterTheServersHaveFoundItsFiles(boolean lacksFile) throws Exception {
+        BackupState committed = uploadRows(prepareBackup(), false, "key").build();
+        String id = committed.getBackupId();
+        steps.assembleBackup(committed);
+        if (lacksFile) {
+            backups.repository.store.deleteDirectory(Catalog.getShardDirectory(id, 0));
+        }
+        PrepareBackup request = PrepareBackup.newBuilder().addCommittedIds(id).build();
+
+        TaskResult.Builder first = steps.tryPrepare(request, LayerFindings.getDefaultInstance());
+
+        assertThat(first.hasPrepared()).isFalse();
+        assertThat(backups.catalog.listPendingIds()).containsExactly(id);
+        assertThat(backups.catalog.listBackupIds()).isEmpty();
+
+        TaskResult.Builder second = steps.tryPrepare(
+                request,
+                LayerChecks.checkLocally(backups.repository, first.getRequiredCheck(), first.getFindings(), notices::add));
+
+        assertThat(backups.catalog.listPendingIds()).containsExactly(second.getPrepared().getBackupId());
+        assertThat(backups.catalog.listBackupIds()).isEqualTo(lacksFile ? List.of() : List.of(id));
     }
 
     @Test

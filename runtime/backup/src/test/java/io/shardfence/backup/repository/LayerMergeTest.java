@@ -1,5 +1,8 @@
 package io.shardfence.backup.repository;
 
+import io.shardfence.protocol.wire.LayerFinding;
+import io.shardfence.protocol.wire.TaskResult;
+import io.shardfence.protocol.Findings;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -179,7 +182,7 @@ class LayerMergeTest {
                         .setSpec(VerifySpec.newBuilder().setBackup(newestId).setOnlyNew(true))
                         .setItemCount(1)
                         .build());
-        Supplier<Pruner> pruners = () -> new Pruner(repository, catalog, true, LayerFindings.getDefaultInstance());
+        Supplier<Pruner> pruners = () -> new Pruner(repository, catalog, true);
         PruneSpec spec = PruneSpec.newBuilder().setKeep(2).build();
         assertThat(pruners.get().planPrune(spec).getDeletedIdsList()).hasSize(1);
 
@@ -202,17 +205,72 @@ class LayerMergeTest {
 
         Files.delete(listFiles(fullId + "/shard-" + (shardCount - 1) + "/rows-").get(0));
         addBackup(false);
-        List<BlobReference> layers = new Pruner(repository, catalog)
-                .listCheckedLayers(PruneSpec.newBuilder().setKeep(1).build());
-        CheckLayers.Builder item = CheckLayers.newBuilder().addAllLayers(layers).setItemCount(2);
+        CheckLayers.Builder item = new Pruner(repository, catalog)
+                .tryPlan(PruneSpec.newBuilder().setKeep(1).build(), LayerFindings.getDefaultInstance())
+                .getRequiredCheckBuilder()
+                .setItemCount(2);
 
         assertThat(baseDamages).singleElement().asString().contains(fullId, "is missing");
-        assertThat(LayerChecks.checkShare(repository, item.setIndex(0).build()).getCompleteLayersList())
-                .hasSize(3);
-        LayerFindings findings =
-                LayerChecks.checkShare(repository, item.setIndex(1).build());
-        assertThat(findings.getCompleteLayersList()).hasSize(2).noneMatch(file -> file.contains(fullId));
-        assertThat(findings.getVerifiedLayersList()).isEmpty();
+        assertThat(LayerChecks.checkShare(repository, item.setIndex(0).build(), notice -> {}).getLayersList())
+                .hasSize(3)
+                .allMatch(finding -> finding.getFileDamage().isEmpty());
+        List<LayerFinding> findings = LayerChecks.checkShare(repository, item.setIndex(1).build(), notice -> {})
+                .getLayersList();
+        assertThat(findings)
+                .hasSize(3)
+                .allMatch(finding -> finding.getFileDamage().isEmpty() != finding.getLayer().contains(fullId))
+                .noneMatch(LayerFinding::getVerified);
+    }
+
+    @Test
+    void planReadsNoPartAndIsRefusedIfOneShareFindsDamage() throws Exception {
+        ownersByChunk.set(0, 0);
+        ownersByChunk.set(1, 1);
+        addBackup(true);
+        String keptId = addBackup(true).getBackupId();
+        flipByte(listFiles(keptId + "/shard-1/rows-").get(0));
+        Pruner pruner = new Pruner(repository, catalog);
+        PruneSpec spec = PruneSpec.newBuilder().setKeep(1).build();
+
+        TaskResult.Builder first = pruner.tryPlan(spec, LayerFindings.getDefaultInstance());
+        TaskResult.Builder second = pruner.tryPlan(spec, runTwoShares(first));
+
+        assertThat(List.of(first, second)).noneMatch(TaskResult.Builder::hasPrunePlan);
+        assertThat(first.getRequiredCheck().getReadsRows()).isFalse();
+        assertThat(second.getRequiredCheck().getReadsRows()).isTrue();
+        assertThat(listFiles("/verified")).isEmpty();
+        LayerFindings findings = runTwoShares(second);
+        assertThatThrownBy(() -> pruner.tryPlan(spec, findings))
+                .hasMessageContaining("no backup to keep is intact")
+                .hasMessageContaining(keptId + "/shard-1/rows-");
+        assertThat(listFiles("/verified")).singleElement().asString().contains(keptId + "/shard-0/");
+    }
+
+    @Test
+    void planIgnoresAndKeepsABackupThatIsPublishedDuringItsChecks() throws Exception {
+        String prunedId = addBackup(true).getBackupId();
+        String keptId = addBackup(true).getBackupId();
+        Pruner pruner = new Pruner(repository, catalog);
+        PruneSpec spec = PruneSpec.newBuilder().setKeep(1).build();
+
+        TaskResult.Builder result = pruner.tryPlan(spec, LayerFindings.getDefaultInstance());
+        String secondId = addBackup(true).getBackupId();
+        result = pruner.tryPlan(spec, runTwoShares(result));
+        String thirdId = addBackup(false).getBackupId();
+        result = pruner.tryPlan(spec, runTwoShares(result));
+
+        assertThat(result.getPrunePlan().getDeletedIdsList()).containsExactly(prunedId);
+        assertThat(pruner.executePlan(result.getPrunePlan()).getKeptList()).containsExactly(keptId, secondId, thirdId);
+        assertExactRows(thirdId);
+    }
+
+    private LayerFindings runTwoShares(TaskResult.Builder result) throws IOException, InterruptedException {
+        CheckLayers.Builder item = result.getRequiredCheck().toBuilder().setItemCount(2);
+        return Findings.addShares(
+                result.getFindings(),
+                List.of(
+                        LayerChecks.checkShare(repository, item.setIndex(0).build(), notice -> {}),
+                        LayerChecks.checkShare(repository, item.setIndex(1).build(), notice -> {})));
     }
 
     @Test

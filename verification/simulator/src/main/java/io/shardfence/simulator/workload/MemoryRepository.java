@@ -1,5 +1,8 @@
 package io.shardfence.simulator.workload;
 
+import io.shardfence.protocol.wire.CheckLayers;
+import io.shardfence.protocol.wire.LayerFinding;
+import io.shardfence.protocol.wire.BlobReference;
 import com.google.protobuf.ByteString;
 import io.shardfence.checker.BackupObservation;
 import io.shardfence.protocol.ChunkSpace;
@@ -63,6 +66,8 @@ public final class MemoryRepository extends MemoryUploads {
             .build();
 
     private static final int MERGED_LAYER_COUNT = 4;
+    /** Stands for all layers in a check. */
+    private static final BlobReference LAYER = BlobReference.newBuilder().setFile("layer").build();
 
     private static final RepositoryLocation LOCATION = RepositoryLocation.newBuilder()
             .setLocation("/memory")
@@ -90,6 +95,8 @@ public final class MemoryRepository extends MemoryUploads {
     private final NavigableSet<String> mergedIds = new TreeSet<>();
 
     private final Map<String, Long> mergeDelaysMsByBackup = new TreeMap<>();
+    private final Map<String, Set<Integer>> readSharesByJob = new TreeMap<>();
+    private final Map<String, Integer> shareCountsByJob = new TreeMap<>();
     private boolean lacksBaseFile;
     private int startedUploadCount;
     private String expiredToken = "";
@@ -273,7 +280,14 @@ public final class MemoryRepository extends MemoryUploads {
                 }
                 result.setHasMarker(markers.contains(task.getMark().getMarker()));
             }
-            case PREPARE_BACKUP -> result.setPrepared(prepareBackup(job, task.getPrepareBackup()));
+            case PREPARE_BACKUP -> {
+                if (task.getPrepareBackup().getCommittedIdsCount() > 0
+                        && task.getFindings().getLayersCount() == 0) {
+                    result.setRequiredCheck(CheckLayers.newBuilder().addLayers(LAYER));
+                } else {
+                    result.setPrepared(prepareBackup(job, task.getPrepareBackup()));
+                }
+            }
             case ASSEMBLE_BACKUP -> result.setOutcome(assembleBackup(task.getAssembleBackup()));
             case PUBLISH_BACKUP -> result.getResultBuilder().setBackup(publishBackup(task.getPublishBackup()));
             case CLEAN_UP ->
@@ -296,19 +310,24 @@ public final class MemoryRepository extends MemoryUploads {
                     result.setBaseDamage("a file is missing");
                 }
             }
-            case LIST_PRUNE_LAYERS, CHECK_LAYERS -> {}
+            case CHECK_LAYERS -> {
+                CheckLayers item = task.getCheckLayers();
+                if (item.getReadsRows()) {
+                    readSharesByJob.computeIfAbsent(job, unused -> new TreeSet<>()).add(item.getIndex());
+                    shareCountsByJob.merge(job, item.getItemCount(), Math::min);
+                }
+                result.getFindingsBuilder()
+                        .addLayersBuilder()
+                        .setLayer(LAYER.getFile())
+                        .setVerified(item.getReadsRows());
+            }
             case PLAN_MERGE -> planMerge(task.getPlanMerge()).ifPresent(result::setMergePlan);
             case MERGE_ITEM ->
                 mergedItemsByDirectory
                         .computeIfAbsent(task.getMergeItem().getPlan().getDirectory(), directory -> new TreeSet<>())
                         .add(task.getMergeItem().getIndex());
             case PUBLISH_MERGE -> result.getResultBuilder().setMerge(publishMerge(job, task.getPublishMerge()));
-            case PLAN_PRUNE -> {
-                List<String> ids = listPublishedIds();
-                result.getPrunePlanBuilder()
-                        .addAllDeletedIds(ids.subList(
-                                0, Math.max(0, ids.size() - task.getPlanPrune().getKeep())));
-            }
+            case PLAN_PRUNE -> planPrune(task, job, result);
             case EXECUTE_PRUNE -> {
                 task.getExecutePrune().getDeletedIdsList().forEach(id -> getBackup(id).isPublished = false);
                 recordEffect(job);
@@ -318,6 +337,23 @@ public final class MemoryRepository extends MemoryUploads {
             }
             case KIND_NOT_SET -> throw new IllegalArgumentException("the task has no kind");
         }
+    }
+
+    /** No part has a verification record, so every prune checks the files and then reads the rows. */
+    private void planPrune(RepositoryTask task, String job, TaskResult.Builder result) {
+        List<LayerFinding> findings = task.getFindings().getLayersList();
+        if (findings.isEmpty() || !findings.get(0).getVerified()) {
+            result.setRequiredCheck(CheckLayers.newBuilder().addLayers(LAYER).setReadsRows(!findings.isEmpty()))
+                    .setFindings(task.getFindings());
+            return;
+        }
+        if (readSharesByJob.getOrDefault(job, Set.of()).size() < shareCountsByJob.getOrDefault(job, 1)) {
+            throw new Violation("IntactBackupSurvives", "prune " + job + " is planned before every share was read");
+        }
+        List<String> ids = listPublishedIds();
+        result.getPrunePlanBuilder()
+                .addAllDeletedIds(
+                        ids.subList(0, Math.max(0, ids.size() - task.getPlanPrune().getKeep())));
     }
 
     private PreparedBackup.Builder prepareBackup(String job, PrepareBackup request) {

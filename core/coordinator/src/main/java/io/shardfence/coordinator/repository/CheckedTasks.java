@@ -1,0 +1,56 @@
+package io.shardfence.coordinator.repository;
+
+import io.shardfence.protocol.Findings;
+import io.shardfence.protocol.Repositories;
+import io.shardfence.protocol.wire.CheckLayers;
+import io.shardfence.protocol.wire.NodeRole;
+import io.shardfence.protocol.wire.RepositoryTask;
+import io.shardfence.protocol.wire.TaskResult;
+import io.shardfence.protocol.wire.Topology;
+import java.util.function.Consumer;
+
+/**
+ * Runs a task that depends on the files of whole layers. The task names the check that it requires, the servers share that check, and the
+ * task runs again with their findings. Nothing is logged: a new leader sends the same tasks, and verification records keep what was read.
+ */
+final class CheckedTasks {
+    private CheckedTasks() {}
+
+    /** {@code onSuccess} gets the first result that requires no check. The job fails unless every task is OK. */
+    static void runTask(StagedDriver driver, RepositoryTask task, Consumer<TaskResult> onSuccess) {
+        driver.runTask(task.toBuilder(), result -> {
+            if (!result.hasRequiredCheck()) {
+                onSuccess.accept(result);
+                return;
+            }
+            CheckLayers.Builder item = result.getRequiredCheck().toBuilder();
+            item.setItemCount(countItems(driver.context.state().getTopology(), item.getReadsRows()));
+            driver.runTasks(
+                    item.getItemCount(),
+                    index -> RepositoryTask.newBuilder().setCheckLayers(item.setIndex(index)),
+                    shares -> runTask(
+                            driver,
+                            task.toBuilder()
+                                    .setFindings(Findings.addShares(
+                                            result.getFindings(),
+                                            shares.stream()
+                                                    .map(TaskResult::getFindings)
+                                                    .toList()))
+                                    .build(),
+                            onSuccess));
+            driver.job.setWaitReason("the servers to "
+                    + (item.getReadsRows() ? "read the unverified files" : "check the files") + " of "
+                    + item.getLayersCount() + " layers");
+        });
+    }
+
+    /** The count does not depend on which servers are alive, so that a new leader continues the running items. */
+    private static int countItems(Topology topology, boolean readsRows) {
+        int serverCount = (int) topology.getNodesList().stream()
+                .filter(node -> node.getRole() == NodeRole.NODE_ROLE_SERVER)
+                .count();
+        return readsRows
+                ? Math.min(topology.getShardsCount(), VerifyDriver.ITEMS_PER_SERVER * serverCount)
+                : Repositories.countGroups(topology.getShardsCount());
+    }
+}
