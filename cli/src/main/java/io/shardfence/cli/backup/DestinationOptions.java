@@ -36,7 +36,7 @@ final class DestinationOptions {
             paramLabel = "DURATION",
             converter = Durations.class,
             description =
-                    "How long one attempt at the cut may pause writes, up to 1s (default: 200ms; a job doubles that if its attempts keep failing).")
+                    "How long one attempt at the cut may pause writes, up to 4s (default: 200ms, which a job raises to what recent cuts have needed).")
     private @Nullable Duration maxPause;
 
     Duration getMaxPause() {

@@ -26,8 +26,8 @@ public final class Limits {
     public static final long MIN_LATENCY_BUDGET_US = 100;
     public static final long MAX_LATENCY_BUDGET_US = 60_000_000;
 
-    /** How long a backup's cut may ask a shard to pause its writes. */
-    public static final int MAX_CUT_PAUSE_MS = 1_000;
+    /** How long a backup's cut may ask a shard to pause its writes. A write then still has most of its default timeout. */
+    public static final int MAX_CUT_PAUSE_MS = 4_000;
 
     public static final long MIN_BACKUP_INTERVAL_MS = 1_000;
     public static final long MAX_BACKUP_INTERVAL_MS = 366 * 86_400_000L;

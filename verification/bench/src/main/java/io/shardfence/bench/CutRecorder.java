@@ -18,7 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Cuts every shard at one instant, as {@code backup} does, and streams the rows into the history. It needs the Java client. */
 final class CutRecorder {
-    private static final Duration MAX_PAUSE = Duration.ofMillis(Limits.MAX_CUT_PAUSE_MS);
+    private static final Duration MAX_PAUSE = Duration.ofSeconds(1);
     private static final Duration RETRY_DURATION = Duration.ofSeconds(30);
 
     private final RunContext run;

@@ -1,5 +1,7 @@
 package io.shardfence.simulator;
 
+import io.shardfence.protocol.wire.BackupQuery;
+import io.shardfence.protocol.wire.CutAction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.checker.OperationType;
@@ -551,6 +553,70 @@ class RepositoryJobTest {
             assertThat(job.getFailure().getReason()).contains("raise --max-pause from 1ms");
         }
         simulation.checkHistory();
+    }
+
+    @Test
+    void laterBackupBeginsWithTheRaisedPauseAlsoAfterAFailover() {
+        List<TakeCut> requests = new ArrayList<>();
+        Set<String> delayedAttempts = new TreeSet<>();
+        dropsCall = call -> {
+            TakeCut cut = call.getQuery().getBackup().getTakeCut();
+            if (cut.getAttempt() > 0) {
+                requests.add(cut);
+            }
+            return cut.getMaxPauseMs() == 200 && delayedAttempts.add(cut.getBackupId() + cut.getAttempt());
+        };
+        BackupSpec.Builder spec = BackupSpec.newBuilder().setMaxPauseMs(200).setRaisesPause(true);
+        assertThat(runBackupUnderWrites("first", spec).getState()).isEqualTo(JobState.JOB_STATE_COMMITTED);
+        int raisedPauseMs = requests.get(requests.size() - 1).getMaxPauseMs();
+        assertThat(raisedPauseMs).isGreaterThan(1_200);
+        assertThat(requests).extracting(TakeCut::getAttempt).containsOnly(1, 2, 3);
+
+        crashCoordinatorLeader();
+        requests.clear();
+        assertThat(runBackupUnderWrites("second", spec).getState()).isEqualTo(JobState.JOB_STATE_COMMITTED);
+
+        assertThat(requests).extracting(TakeCut::getAttempt).containsOnly(1);
+        assertThat(requests.get(0).getMaxPauseMs()).isBetween(raisedPauseMs / 2, raisedPauseMs);
+        simulation.checkHistory();
+    }
+
+    @Test
+    void attemptOutlastsAShardLeaderThatStallsBeforeItsConfirmation() {
+        int stalledServer = cluster.findShardLeader(0).orElseThrow().getId();
+        Set<Integer> attempts = new TreeSet<>();
+        boolean[] isStalled = {false};
+        cluster.getNetwork().addFilter((sender, receiver, lane, message) -> {
+            for (JobCall call : message.getJob().getCalls().getCallsList()) {
+                BackupQuery query = call.getQuery().getBackup();
+                if (query.hasTakeCut()) {
+                    attempts.add(query.getTakeCut().getAttempt());
+                }
+                isStalled[0] |= query.getAction() == CutAction.CUT_ACTION_CONFIRM;
+            }
+            return !isStalled[0] || (sender != stalledServer && receiver != stalledServer);
+        });
+        submitJob(
+                JOB,
+                BeginRepositoryJobCommand.newBuilder()
+                        .setBackup(BackupSpec.newBuilder().setMaxPauseMs(4_000)));
+        simulation.waitWhile(() -> isStalled[0] ? Optional.empty() : Optional.of("no confirmation was sent"));
+
+        simulation.runOperations(OperationType.SET, simulation.getAllKeys());
+
+        assertThat(awaitEnd(JOB).getState()).isEqualTo(JobState.JOB_STATE_COMMITTED);
+        assertThat(attempts).containsExactly(1);
+        simulation.checkHistory();
+    }
+
+    private Job runBackupUnderWrites(String id, BackupSpec.Builder spec) {
+        submitJob(id, BeginRepositoryJobCommand.newBuilder().setBackup(spec));
+        Job job = simulation.readJob(id);
+        for (; !job.hasEndTimeUs(); job = simulation.readJob(id)) {
+            simulation.runOperations(OperationType.SET, simulation.getAllKeys());
+            simulation.getScheduler().runFor(300);
+        }
+        return job;
     }
 
     private List<Integer> listServers() {

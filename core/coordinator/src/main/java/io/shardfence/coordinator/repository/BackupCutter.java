@@ -27,19 +27,15 @@ final class BackupCutter {
     /** Between attempts, writes run for this many times as long as they may have paused. */
     private static final int DELAY_PER_PAUSE = 4;
 
-    /** Among thousands of shards, some may always need more than the default pause. One failed attempt does not show that. */
-    private static final int ATTEMPTS_PER_PAUSE = 2;
-
     private final BackupDriver driver;
     private final RunningJob job;
     private final LeaderContext context;
     private final BackupSpec spec;
     private final BackupState.Builder state;
+    private final CutPause pause;
     private PreparedBackup prepared = PreparedBackup.getDefaultInstance();
     private int acknowledgedShardCount;
     private int attemptCount;
-    private int pauseMs;
-    private int failedAttemptCount;
     private long firstAttemptMs;
     private long holdStartMs;
 
@@ -48,7 +44,7 @@ final class BackupCutter {
         job = driver.job;
         context = driver.context;
         spec = job.getRecord().getCommand().getBackup();
-        pauseMs = spec.getMaxPauseMs();
+        pause = new CutPause(spec, context.state().backups.getNextCutPauseMs());
         state = BackupState.newBuilder()
                 .setFull(spec.getFull())
                 .setLostCutCount(previous.getLostCutCount())
@@ -139,7 +135,7 @@ final class BackupCutter {
         TakeCut request = TakeCut.newBuilder()
                 .setBackupId(state.getBackupId())
                 .setAttempt(++attemptCount)
-                .setMaxPauseMs(pauseMs)
+                .setMaxPauseMs(pause.getPauseMs())
                 .build();
         job.setWaitReason("every shard to take its cut");
         new CutRounds(driver.getScope(), request, prepared.getPredecessorCuts(), job.getTimeoutMs(), this::onAttemptEnd)
@@ -147,33 +143,47 @@ final class BackupCutter {
     }
 
     private void onAttemptEnd(CutRounds.Result result) {
-        boolean isHeld = findHold().isPresent();
         if (result.outcome().getStatus() != OutcomeStatus.OUTCOME_STATUS_OK) {
             driver.failJob(result.outcome());
-        } else if (result.oneInstant() && isHeld) {
+        } else if (result.oneInstant() && findHold().isPresent()) {
             logCut(result);
-        } else if (context.getNowMs() - firstAttemptMs >= job.getTimeoutMs()) {
-            driver.failJob(Outcomes.createRetryable(
-                    isHeld
-                            ? "in every attempt, a write followed the cut of its shard before that was confirmed; if round trips or log syncs are slow, raise --max-pause from "
-                                    + pauseMs + "ms"
-                            : "another start released stop " + state.getStopId() + ", so chunks may have moved"));
         } else {
+            repeatAttempt(result);
+        }
+    }
+
+    private void repeatAttempt(CutRounds.Result result) {
+        boolean isHeld = findHold().isPresent();
+        int failedPauseMs = pause.getPauseMs();
+        if (!result.oneInstant() && pause.recordFailure(result.durationMs())) {
+            job.logStep(StagedDriver.createStep(
+                    BackupDriver.createState(BackupDriver.CUTTING, state.setNextPauseMs(pause.getPauseMs()))));
+        }
+        if (context.getNowMs() - firstAttemptMs < job.getTimeoutMs() || (isHeld && pause.requiresMoreAttempts())) {
             context.hitProbe(CoordinatorProbe.BACKUP_CUT_REPEATED);
             driver.getScope()
-                    .scheduleAction(DELAY_PER_PAUSE * (long) pauseMs, isHeld ? this::attemptCut : this::placeHold);
-            if (spec.getRaisesPause() && !result.oneInstant() && ++failedAttemptCount % ATTEMPTS_PER_PAUSE == 0) {
-                pauseMs = Math.min(Limits.MAX_CUT_PAUSE_MS, 2 * pauseMs);
-            }
+                    .scheduleAction(DELAY_PER_PAUSE * (long) failedPauseMs, isHeld ? this::attemptCut : this::placeHold);
+        } else if (isHeld) {
+            driver.failJob(Outcomes.createRetryable("in all " + attemptCount
+                    + " attempts, a write followed the cut of its shard before that was confirmed, and the last took "
+                    + result.durationMs() + "ms; "
+                    + (failedPauseMs < Limits.MAX_CUT_PAUSE_MS
+                            ? "if round trips or log syncs are slow, raise --max-pause from "
+                            : "look for a slow server, because --max-pause cannot exceed ")
+                    + failedPauseMs + "ms"));
+        } else {
+            driver.failJob(Outcomes.createRetryable(
+                    "another start released stop " + state.getStopId() + ", so chunks may have moved"));
         }
     }
 
     private void logCut(CutRounds.Result result) {
         job.releaseHold();
-        if (pauseMs > spec.getMaxPauseMs()) {
-            job.addNotice("the cut needed a pause of up to " + pauseMs + "ms; --max-pause " + pauseMs
-                    + "ms would spare the earlier attempts");
+        if (pause.getPauseMs() > spec.getMaxPauseMs()) {
+            job.addNotice("the cut needed a pause of up to " + pause.getPauseMs() + "ms, and attempt " + attemptCount
+                    + " succeeded in " + result.durationMs() + "ms; --max-pause sets a fixed limit");
         }
+        state.setNextPauseMs(pause.computeNextPauseMs(result.durationMs()));
         if (prepared.getBaseRowVersion() > 0 && !result.continuesPredecessor()) {
             job.addNotice("taking a full backup, because the shards' logs do not contain the cut of the previous one");
         }

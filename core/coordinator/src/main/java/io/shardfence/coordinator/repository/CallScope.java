@@ -57,6 +57,11 @@ final class CallScope {
         });
     }
 
+    /** Sends a call whose reply is ignored. */
+    void queueCall(int server, JobCall.Builder call) {
+        calls.queueCall(server, call);
+    }
+
     boolean isSilent(int server) {
         return calls.isSilent(server);
     }

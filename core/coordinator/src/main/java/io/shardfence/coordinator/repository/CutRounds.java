@@ -27,6 +27,7 @@ final class CutRounds {
     private static final long FOLLOWER_TIMEOUT_MS = 300;
 
     private static final long LEADER_TIMEOUT_MS = 1_000;
+    private static final long LEADER_CHECK_INTERVAL_MS = 50;
     private static final long RETRY_DELAY_MS = 10;
     private static final long MAX_RETRY_DELAY_MS = 500;
     private static final int BYTES_PER_ENTRY_ID = 2 * Long.BYTES;
@@ -41,14 +42,39 @@ final class CutRounds {
     /** Only a leader reports a dispute, and the last reply before the timeout may be a follower's. */
     private final Map<Integer, ResultCode> disputesByShard = new TreeMap<>();
 
+    /** The shards whose leaders have not answered in this round. */
+    private final Map<Integer, LeaderCall> callsByShard = new TreeMap<>();
+
+    private long pauseStartMs;
+    private long pauseEndMs;
     private Runnable onRoundEnd = () -> {};
     private int pendingCount;
     private boolean unchanged = true;
     private boolean continuesPredecessor;
     private boolean finished;
 
-    /** The other fields count only if {@code outcome} is OK. See {@code BackupState} for them. */
-    record Result(Outcome outcome, boolean oneInstant, ByteString cutIndexes, boolean continuesPredecessor) {}
+    /**
+     * The other fields count only if {@code outcome} is OK. {@code durationMs} is the time from the first request to cut to the last
+     * confirmation. See {@code BackupState} for the rest.
+     */
+    record Result(
+            Outcome outcome, boolean oneInstant, long durationMs, ByteString cutIndexes, boolean continuesPredecessor) {}
+
+    private static final class LeaderCall {
+        final int shard;
+        final JobCall.Builder call;
+        final Consumer<BackupReply> onReply;
+        /** The leader that the coordinator knew of when {@link #generation} began, or 0. */
+        int reportedLeader;
+        /** Only the latest sequence of retries continues, but a successful reply to any counts. */
+        int generation;
+
+        LeaderCall(int shard, JobCall.Builder call, Consumer<BackupReply> onReply) {
+            this.shard = shard;
+            this.call = call;
+            this.onReply = onReply;
+        }
+    }
 
     /** {@code predecessorCuts} is as in {@code PreparedBackup}. A shard that does not answer within {@code timeoutMs} fails the attempt. */
     CutRounds(CallScope scope, TakeCut request, ByteString predecessorCuts, long timeoutMs, Consumer<Result> callback) {
@@ -65,13 +91,20 @@ final class CutRounds {
     }
 
     void start() {
+        runRound(this::prepareShard, this::cutShards);
+        scope.scheduleAction(LEADER_CHECK_INTERVAL_MS, this::callNewLeaders);
+    }
+
+    private void cutShards() {
+        pauseStartMs = scope.getContext().getNowMs();
+        runRound(this::cutShard, () -> runRound(this::confirmShard, this::resumeReplicas));
+    }
+
+    private void resumeReplicas() {
+        pauseEndMs = scope.getContext().getNowMs();
         runRound(
-                this::prepareShard,
-                () -> runRound(
-                        this::cutShard,
-                        () -> runRound(
-                                this::confirmShard,
-                                () -> finishAttempt(Outcomes.createOk().build()))));
+                shard -> scope.notifyReplicas(request.getBackupId(), shard, CutAction.CUT_ACTION_RESUME),
+                () -> finishAttempt(Outcomes.createOk().build()));
     }
 
     private void runRound(IntConsumer shardAction, Runnable next) {
@@ -111,6 +144,9 @@ final class CutRounds {
             cutIndexes.putLong(shard * Long.BYTES, reply.getCut().getIndex());
             continuesPredecessor &= !reply.getCut().getLacksBaseCut();
         });
+        // Among thousands of shards, some leader changes during almost every attempt.
+        JobCall.Builder pause = CallScope.createCall(shard, createQuery().setPause(request));
+        scope.listLiveReplicas(shard).stream().skip(1).forEach(follower -> scope.queueCall(follower, pause));
     }
 
     private void confirmShard(int shard) {
@@ -124,28 +160,50 @@ final class CutRounds {
 
     private void callLeader(int shard, BackupQuery.Builder query, Consumer<BackupReply> onReply) {
         pendingCount++;
-        sendToLeader(shard, CallScope.createCall(shard, query), 0, 0, onReply);
+        LeaderCall call = new LeaderCall(shard, CallScope.createCall(shard, query), onReply);
+        call.reportedLeader = scope.getContext().reports().getLeaderNode(shard);
+        callsByShard.put(shard, call);
+        sendToLeader(call, call.generation, 0, 0);
+    }
+
+    /** The call to a leader that has stalled times out only after the pause of all other shards. */
+    private void callNewLeaders() {
+        if (finished) {
+            return;
+        }
+        for (LeaderCall call : callsByShard.values()) {
+            int leader = scope.getContext().reports().getLeaderNode(call.shard);
+            if (leader != 0 && leader != call.reportedLeader) {
+                call.reportedLeader = leader;
+                sendToLeader(call, ++call.generation, 0, 0);
+            }
+        }
+        scope.scheduleAction(LEADER_CHECK_INTERVAL_MS, this::callNewLeaders);
     }
 
     /** {@code namedLeader} is 0 unless a replica has just named it. */
-    private void sendToLeader(
-            int shard, JobCall.Builder call, int namedLeader, int retryCount, Consumer<BackupReply> onReply) {
-        if (finished) {
+    private void sendToLeader(LeaderCall call, int generation, int namedLeader, int retryCount) {
+        int shard = call.shard;
+        if (finished || !isCurrent(call, generation)) {
             return;
         }
         List<Integer> liveReplicas = scope.listLiveReplicas(shard);
         List<Integer> replicas = liveReplicas.isEmpty() ? scope.listReplicas(shard) : liveReplicas;
         int server = namedLeader != 0 ? namedLeader : replicas.get(retryCount % replicas.size());
-        scope.sendCall(server, call, LEADER_TIMEOUT_MS + request.getMaxPauseMs(), reply -> {
+        scope.sendCall(server, call.call, LEADER_TIMEOUT_MS + request.getMaxPauseMs(), reply -> {
             ResultCode code = reply == null ? ResultCode.RESULT_CODE_UNAVAILABLE : reply.getCode();
+            if (reply != null && code == ResultCode.RESULT_CODE_OK && callsByShard.remove(shard, call)) {
+                disputesByShard.remove(shard);
+                call.onReply.accept(reply.getBackup());
+                endCall();
+            }
+            if (!isCurrent(call, generation)) {
+                return;
+            }
             if (code == ResultCode.RESULT_CODE_REPLICAS_DIFFER || code == ResultCode.RESULT_CODE_COMPARING_REPLICAS) {
                 disputesByShard.put(shard, code);
             }
-            if (reply != null && code == ResultCode.RESULT_CODE_OK) {
-                disputesByShard.remove(shard);
-                onReply.accept(reply.getBackup());
-                endCall();
-            } else if (code == ResultCode.RESULT_CODE_RESTORE_FENCE) {
+            if (code == ResultCode.RESULT_CODE_RESTORE_FENCE) {
                 finishAttempt(Outcomes.createRejected(Restores.UNFINISHED_REASON));
             } else if (scope.getContext().getNowMs() >= deadlineMs) {
                 finishAttempt(Outcomes.createRetryable("shard " + shard + " " + describeRefusal(shard)));
@@ -153,9 +211,13 @@ final class CutRounds {
                 int nextLeader = reply == null || namedLeader != 0 ? 0 : reply.getLeaderNode();
                 scope.scheduleAction(
                         nextLeader != 0 ? 0 : Math.min(MAX_RETRY_DELAY_MS, RETRY_DELAY_MS * retryCount),
-                        () -> sendToLeader(shard, call, nextLeader, retryCount + (nextLeader == 0 ? 1 : 0), onReply));
+                        () -> sendToLeader(call, generation, nextLeader, retryCount + (nextLeader == 0 ? 1 : 0)));
             }
         });
+    }
+
+    private boolean isCurrent(LeaderCall call, int generation) {
+        return call.equals(callsByShard.get(call.shard)) && call.generation == generation;
     }
 
     private String describeRefusal(int shard) {
@@ -167,7 +229,7 @@ final class CutRounds {
         if (!finished) {
             finished = true;
             callback.accept(
-                    new Result(outcome, unchanged, ByteString.copyFrom(cutIndexes.array()), continuesPredecessor));
+                    new Result(outcome, unchanged, pauseEndMs - pauseStartMs, ByteString.copyFrom(cutIndexes.array()), continuesPredecessor));
         }
     }
 

@@ -23,11 +23,13 @@ public final class BackupActions {
     private final BackupBases bases;
     private RowVersioning rowVersioning;
     private FinishedBackup lastBackup;
+    private int nextCutPauseMs;
 
     BackupActions(StateContext context, CoordinatorCheckpoint checkpoint) {
         this.context = context;
         rowVersioning = checkpoint.getRowVersioning();
         lastBackup = checkpoint.getLastBackup();
+        nextCutPauseMs = checkpoint.getNextCutPauseMs();
         bases = new BackupBases(checkpoint);
         repositories = new ArrayList<>(checkpoint.getRepositoriesList());
     }
@@ -38,6 +40,15 @@ public final class BackupActions {
 
     public Optional<FinishedBackup> findLastBackup() {
         return Optional.of(lastBackup).filter(backup -> !backup.getBackup().isEmpty());
+    }
+
+    /** Returns the pause that recent cuts have needed, or 0 before the first. */
+    public int getNextCutPauseMs() {
+        return nextCutPauseMs;
+    }
+
+    void setNextCutPauseMs(int pauseMs) {
+        nextCutPauseMs = pauseMs;
     }
 
     /** Returns the least recently used first. */
@@ -58,7 +69,7 @@ public final class BackupActions {
     }
 
     void saveCheckpoint(CoordinatorCheckpoint.Builder checkpoint) {
-        checkpoint.setRowVersioning(rowVersioning).setLastBackup(lastBackup).addAllRepositories(repositories);
+        checkpoint.setRowVersioning(rowVersioning).setLastBackup(lastBackup).setNextCutPauseMs(nextCutPauseMs).addAllRepositories(repositories);
         bases.saveCheckpoint(checkpoint);
     }
 

@@ -77,6 +77,9 @@ final class RepositoryJobActions {
             record.setState(step.getState()).clearFinishedItems();
             job.setStage(step.getState().getStage());
         }
+        if (step.getState().getBackup().getNextPauseMs() > 0) {
+            state.backups.setNextCutPauseMs(step.getState().getBackup().getNextPauseMs());
+        }
         if (step.getFinishedItemsCount() > 0) {
             BitSet items = BitSet.valueOf(record.getFinishedItems().asReadOnlyByteBuffer());
             step.getFinishedItemsList().forEach(items::set);

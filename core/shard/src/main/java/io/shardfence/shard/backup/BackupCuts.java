@@ -106,6 +106,13 @@ public final class BackupCuts {
     public void handleQuery(BackupQuery query, Consumer<ShardQueryReply.Builder> respond) {
         if (query.hasTakeCut()) {
             takeCut(query, respond);
+        } else if (query.hasPause()) {
+            TakeCut request = query.getPause();
+            if (hasValidPause(request)) {
+                pauseWrites(retainBackup(request.getBackupId()), request);
+            }
+            respond.accept(
+                    createReply(hasValidPause(request) ? ResultCode.RESULT_CODE_OK : ResultCode.RESULT_CODE_INVALID));
         } else if (query.hasUpload()) {
             respond.accept(useCut(
                     query,
@@ -132,6 +139,13 @@ public final class BackupCuts {
                                             .setSnapshotId(cut.openSnapshot()));
                         case CUT_ACTION_RELEASE -> {
                             releaseBackup(query.getBackupId());
+                            yield createReply(ResultCode.RESULT_CODE_OK);
+                        }
+                        case CUT_ACTION_RESUME -> {
+                            Backup backup = backups.get(query.getBackupId());
+                            if (backup != null) {
+                                backup.pauseRelease.run();
+                            }
                             yield createReply(ResultCode.RESULT_CODE_OK);
                         }
                         case UNRECOGNIZED -> createReply(ResultCode.RESULT_CODE_INVALID);
@@ -224,7 +238,7 @@ public final class BackupCuts {
 
     private void takeCut(BackupQuery query, Consumer<ShardQueryReply.Builder> respond) {
         TakeCut request = query.getTakeCut();
-        if (request.getMaxPauseMs() < 0 || request.getMaxPauseMs() > Limits.MAX_CUT_PAUSE_MS) {
+        if (!hasValidPause(request)) {
             respond.accept(createReply(ResultCode.RESULT_CODE_INVALID));
             return;
         }
@@ -247,12 +261,23 @@ public final class BackupCuts {
             }
         };
         // A repeated request pauses no second time, not even on the next leader if that has the cut.
-        if (replica.isLeader() && request.getAttempt() > Math.max(backup.pausedAttempt, backup.getPinnedAttempt())) {
-            backup.pausedAttempt = request.getAttempt();
-            backup.pauseRelease = operations.pauseWrites(request.getMaxPauseMs());
+        if (replica.isLeader() && request.getAttempt() > backup.getPinnedAttempt()) {
+            pauseWrites(backup, request);
         }
         if (!proposals.proposeEntry(ShardEntry.newBuilder().setTakeCut(request), listener)) {
             listener.onLeadershipLost();
+        }
+    }
+
+    private static boolean hasValidPause(TakeCut request) {
+        return request.getMaxPauseMs() >= 0 && request.getMaxPauseMs() <= Limits.MAX_CUT_PAUSE_MS;
+    }
+
+    /** Pauses at most once for each attempt. */
+    private void pauseWrites(Backup backup, TakeCut request) {
+        if (request.getAttempt() > backup.pausedAttempt) {
+            backup.pausedAttempt = request.getAttempt();
+            backup.pauseRelease = operations.pauseWrites(request.getMaxPauseMs());
         }
     }
 

@@ -224,8 +224,6 @@ class LayerMergeTest {
 
     @Test
     void planReadsNoPartAndIsRefusedIfOneShareFindsDamage() throws Exception {
-        ownersByChunk.set(0, 0);
-        ownersByChunk.set(1, 1);
         addBackup(true);
         String keptId = addBackup(true).getBackupId();
         flipByte(listFiles(keptId + "/shard-1/rows-").get(0));
@@ -243,7 +241,7 @@ class LayerMergeTest {
         assertThatThrownBy(() -> pruner.tryPlan(spec, findings))
                 .hasMessageContaining("no backup to keep is intact")
                 .hasMessageContaining(keptId + "/shard-1/rows-");
-        assertThat(listFiles("/verified")).singleElement().asString().contains(keptId + "/shard-0/");
+        assertThat(listFiles("/verified")).hasSize(2).noneMatch(file -> file.toString().contains("/shard-1/"));
     }
 
     @Test

@@ -95,9 +95,10 @@ public final class MemoryRepository extends MemoryUploads {
     private final NavigableSet<String> mergedIds = new TreeSet<>();
 
     private final Map<String, Long> mergeDelaysMsByBackup = new TreeMap<>();
-    private final Map<String, Set<Integer>> readSharesByJob = new TreeMap<>();
+    private final Map<String, Set<Integer>> verifiedSharesByJob = new TreeMap<>();
     private final Map<String, Integer> shareCountsByJob = new TreeMap<>();
     private boolean lacksBaseFile;
+    private boolean hasRecords;
     private int startedUploadCount;
     private String expiredToken = "";
 
@@ -303,6 +304,7 @@ public final class MemoryRepository extends MemoryUploads {
                 if (backup != null && damagedIds.contains(backup.fullBackupId)) {
                     result.setOutcome(Outcomes.createRejected("a file of " + backup.fullBackupId + " is corrupt"));
                 }
+                hasRecords = true;
                 result.getResultBuilder().setRowCount(1);
             }
             case COLLECT_PARTS -> {
@@ -312,14 +314,14 @@ public final class MemoryRepository extends MemoryUploads {
             }
             case CHECK_LAYERS -> {
                 CheckLayers item = task.getCheckLayers();
-                if (item.getReadsRows()) {
-                    readSharesByJob.computeIfAbsent(job, unused -> new TreeSet<>()).add(item.getIndex());
+                if (item.getReadsRows() || hasRecords) {
+                    verifiedSharesByJob.computeIfAbsent(job, unused -> new TreeSet<>()).add(item.getIndex());
                     shareCountsByJob.merge(job, item.getItemCount(), Math::min);
                 }
                 result.getFindingsBuilder()
                         .addLayersBuilder()
                         .setLayer(LAYER.getFile())
-                        .setVerified(item.getReadsRows());
+                        .setVerified(item.getReadsRows() || hasRecords);
             }
             case PLAN_MERGE -> planMerge(task.getPlanMerge()).ifPresent(result::setMergePlan);
             case MERGE_ITEM ->
@@ -339,7 +341,7 @@ public final class MemoryRepository extends MemoryUploads {
         }
     }
 
-    /** No part has a verification record, so every prune checks the files and then reads the rows. */
+    /** Every prune checks the files. Before the first verification it then reads the rows. */
     private void planPrune(RepositoryTask task, String job, TaskResult.Builder result) {
         List<LayerFinding> findings = task.getFindings().getLayersList();
         if (findings.isEmpty() || !findings.get(0).getVerified()) {
@@ -347,8 +349,8 @@ public final class MemoryRepository extends MemoryUploads {
                     .setFindings(task.getFindings());
             return;
         }
-        if (readSharesByJob.getOrDefault(job, Set.of()).size() < shareCountsByJob.getOrDefault(job, 1)) {
-            throw new Violation("IntactBackupSurvives", "prune " + job + " is planned before every share was read");
+        if (verifiedSharesByJob.getOrDefault(job, Set.of()).size() < shareCountsByJob.getOrDefault(job, 1)) {
+            throw new Violation("IntactBackupSurvives", "prune " + job + " is planned before every share was verified");
         }
         List<String> ids = listPublishedIds();
         result.getPrunePlanBuilder()
