@@ -45,6 +45,23 @@ not depend on the cluster. A read that is already in flight cannot be shared, be
 
 1,000 empty shards in parallel with a step-down, twice each: 0.3.0 took 53.6 and 54.3 s and streams failed; this version took 0.94 and 0.76 s.
 
+## Thousands of shards
+
+On 400 busy one-core servers no cut fitted into 200 ms. The first remedy doubled the pause after every second failure, up to 1 s. Counting its steps showed that it would not suffice at 10,000 shards:
+
+| Problem | Change | Rejected |
+|---|---|---|
+| Six attempts and their delays take about 23 s of the timeout of 30, which leaves one or two attempts at 1 s. | The second failure raises the pause to twice the shorter attempt. A job makes four attempts at the maximum, also after its timeout. | A longer default: one stalled shard would stop all writes of a small cluster for that long. |
+| Single writes took 1 to 5 s there. | The maximum is 4 s, against a client's timeout of 10 s. The pause is a timeout, and a fast attempt ends it early. | |
+| The shards had 1.3 elections a second when stopped. A new leader did not pause, so with three a second, only 5% of the attempts of 1 s would meet none. | The followers pause too, from the same round. A last round resumes them. | Pausing when a follower applies the cut: followers apply late, so that would extend the pause. |
+| The call to a stalled leader timed out after the pause had ended everywhere. | Every 50 ms, an unanswered call is also sent to a newly reported leader. | A shorter timeout: a slow commit would then never be heard. |
+| Each scheduled backup repeated the short attempts. | The log keeps the pause. After a fast cut the next is a quarter shorter, down to 200 ms. | The leader's memory, which a failover loses |
+
+The model is unchanged: a pause there may end at any time, and a further pause only removes behaviours.
+
+Real processes: 2,000 shards on six servers, about 1,500 writes a second, and a machine with a load average above 100. One server was stopped for 0.1 to 0.9 s after every 0.3 s of running.
+Three default backups succeeded, and no write failed. The second began with the raised pause, and its first attempt succeeded in 557 ms. The longest write took 1.8 s, against 1.1 s without a backup.
+
 ## The rules in detail
 
 These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/operating/backup.md) has the outline.
@@ -53,7 +70,7 @@ The job places a hold. Each shard pauses its writes and logs a **cut**, at which
 confirms that no write has followed, and resumes. Then the hold is released. Neither step depends on the size of the data, and each sends one message to each server.
 
 A shard resumes by itself after `--max-pause` (200 ms), whatever has failed. If a write then precedes the confirmation, the attempt is discarded, and
-repeated after four times that pause, for up to `--timeout`. The pause must cover a log commit and two round trips. Without `--max-pause`, a job doubles the pause after every second discarded attempt, up to 1 s, and says so.
+repeated after four times that pause, for up to `--timeout`. The pause must cover a log commit and two round trips. Without `--max-pause`, a job [adapts the pause](#thousands-of-shards), and says so.
 
 If `backup` needs a longer pause, or exits 75 and names `--max-pause`, set that to four round trips, also in the nightly script: at a round trip of 240 ms, pass `--max-pause 1s` (`max_pause_ms` over HTTP).
-Writes can then wait that long. The maximum is 1 s. The round trips are those from the coordinator's leader to the shards' leaders. If that does not suffice, back up while no client writes: only a write discards an attempt.
+Writes can then wait that long. The maximum is 4 s. The round trips are those from the coordinator's leader to the shards' leaders. If that does not suffice, back up while no client writes: only a write discards an attempt.

@@ -42,10 +42,6 @@ The coordinator now gives each server two uploads at a time, first of the shards
 
 A follower with a hung disk then kept uploads for ever in the simulator, because each leadership of 3 s was shorter than the timeouts. Such a replica now passes its uploads on after 1 s, and is not awaited if the others have lost the cut.
 
-## Not done
-
-- With 4,000 shards on one-core machines under load, every attempt at 200 ms met a slower shard. A job without `--max-pause` now doubles its pause up to 1 s. That has run only in the simulator, and a schedule repeats the short attempts for each backup.
-
 ## Work that never ended
 
 Of 12,000 new seeds, 13 left a backup or a verification unfinished after 120 s without new faults. The fixed seeds had shown none. Two causes were confirmed by tests that fail without their fixes; the other seeds were not traced singly.

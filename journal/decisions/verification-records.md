@@ -25,6 +25,23 @@ It cannot tell which part a damaged block belongs to, so it then deletes all rec
 
 A prune now trusts a reading of up to 30 days ago. Before, it trusted no earlier one, but never read the layers that the deleted backups shared.
 
+## A prune without records
+
+One server read the kept backup. With 4,000 shards it had not finished after 2 minutes, and 100 TB would take days. Completing a backup that had failed after its commit likewise checked every file on one server.
+
+| Option | Verdict |
+|---|---|
+| Run `verify --new` on the newest backup before each plan | It reads layers that the deleted backups share, and leaves the other cases to one server: a damaged newest backup, and earlier histories. |
+| Predict the layers that the plan will need, as the check of the files did | The prediction repeats the plan's rules, and the plan did the work itself wherever the two differed. |
+| **The plan reads no layer, and names the check that it lacks** | Chosen. It assumes unknown layers to be intact and collects them. If there are any, its result is dropped, the servers share the check, and it runs again. `prepare_backup` does the same. |
+
+Files and records are checked first, and rows are read only if no kept backup has records. The reading is that of `verify --new`, on the same threads and under `--server-rate`. It writes records, so a failover or an abort loses only the parts in progress.
+A plan ignores the backups that are published after its first run. Otherwise a schedule could add layers for ever.
+
+Six servers on an overloaded machine read 4,000 parts of 2,000 shards and deleted two backups in 7 s. One server still deletes the files. It also checks a pending backup that was never assembled, which only 0.6.2 or a lost history leaves.
+
+My first fake of the repository had every simulated prune read rows, also after a verification. The prunes then took longer, their duty cycle spaced them out, and a schedule kept four backups where its test allows three.
+
 ## The rules in detail
 
 These are the cases and constants of the design as built for 0.7.0. [The manual](../../docs/operating/backup.md) has the outline.
@@ -52,7 +69,7 @@ Every `verify` without `--quick` writes a **verification record** for each shard
 So a nightly `verify --new` reads that night's changes and about a twentieth of the older files, and finds damage to an old file within 30 days. A `verify` of every row that finds damage deletes the backup's records.
 
 `prune` exits 3 and deletes nothing if a backup to keep lacks a file, if the record of an unfinished backup is damaged, or if it could delete the last intact backup.
-For that it needs one backup to keep whose files, except those that every deleted backup needs too, have current records or are intact when it reads them. After `verify --new` it reads none. Otherwise one server reads them all, so verify first.
+For that it needs one backup to keep whose files, except those that every deleted backup needs too, have current records or are intact when it reads them. After `verify --new` it reads none. Otherwise the servers share the reading, and record it.
 Damage that follows a record goes unnoticed until the record expires. So run `verify` without `--new` before a `prune` if you suspect the storage.
 
 ### Protected backups
