@@ -3,7 +3,6 @@ package io.shardfence.bench;
 import io.shardfence.api.backup.BackupCut;
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.checker.BackupObservation;
-import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.ShardCut;

@@ -1,7 +1,5 @@
 package io.shardfence.simulator;
 
-import io.shardfence.protocol.wire.BackupQuery;
-import io.shardfence.protocol.wire.CutAction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.checker.OperationType;
@@ -13,10 +11,12 @@ import io.shardfence.protocol.env.Tracer;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.AuditQuery;
+import io.shardfence.protocol.wire.BackupQuery;
 import io.shardfence.protocol.wire.BackupScheduleState;
 import io.shardfence.protocol.wire.BackupSpec;
 import io.shardfence.protocol.wire.BeginRepositoryJobCommand;
 import io.shardfence.protocol.wire.CoordinatorAction;
+import io.shardfence.protocol.wire.CutAction;
 import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.JobCall;
 import io.shardfence.protocol.wire.JobCalls;

@@ -82,7 +82,9 @@ final class BackupCutter {
         }
         driver.continueWith(() -> CheckedTasks.runTask(
                 driver,
-                RepositoryTask.newBuilder().setPrepareBackup(prepare.setTimeUs(context.getNowUs())).build(),
+                RepositoryTask.newBuilder()
+                        .setPrepareBackup(prepare.setTimeUs(context.getNowUs()))
+                        .build(),
                 this::beginBackup));
         job.requestAdvance();
     }
@@ -162,7 +164,8 @@ final class BackupCutter {
         if (context.getNowMs() - firstAttemptMs < job.getTimeoutMs() || (isHeld && pause.requiresMoreAttempts())) {
             context.hitProbe(CoordinatorProbe.BACKUP_CUT_REPEATED);
             driver.getScope()
-                    .scheduleAction(DELAY_PER_PAUSE * (long) failedPauseMs, isHeld ? this::attemptCut : this::placeHold);
+                    .scheduleAction(
+                            DELAY_PER_PAUSE * (long) failedPauseMs, isHeld ? this::attemptCut : this::placeHold);
         } else if (isHeld) {
             driver.failJob(Outcomes.createRetryable("in all " + attemptCount
                     + " attempts, a write followed the cut of its shard before that was confirmed, and the last took "

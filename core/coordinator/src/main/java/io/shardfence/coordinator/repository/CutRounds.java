@@ -58,7 +58,11 @@ final class CutRounds {
      * confirmation. See {@code BackupState} for the rest.
      */
     record Result(
-            Outcome outcome, boolean oneInstant, long durationMs, ByteString cutIndexes, boolean continuesPredecessor) {}
+            Outcome outcome,
+            boolean oneInstant,
+            long durationMs,
+            ByteString cutIndexes,
+            boolean continuesPredecessor) {}
 
     private static final class LeaderCall {
         final int shard;
@@ -228,8 +232,12 @@ final class CutRounds {
     private void finishAttempt(Outcome outcome) {
         if (!finished) {
             finished = true;
-            callback.accept(
-                    new Result(outcome, unchanged, pauseEndMs - pauseStartMs, ByteString.copyFrom(cutIndexes.array()), continuesPredecessor));
+            callback.accept(new Result(
+                    outcome,
+                    unchanged,
+                    pauseEndMs - pauseStartMs,
+                    ByteString.copyFrom(cutIndexes.array()),
+                    continuesPredecessor));
         }
     }
 

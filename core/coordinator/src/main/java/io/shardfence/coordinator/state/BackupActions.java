@@ -69,7 +69,11 @@ public final class BackupActions {
     }
 
     void saveCheckpoint(CoordinatorCheckpoint.Builder checkpoint) {
-        checkpoint.setRowVersioning(rowVersioning).setLastBackup(lastBackup).setNextCutPauseMs(nextCutPauseMs).addAllRepositories(repositories);
+        checkpoint
+                .setRowVersioning(rowVersioning)
+                .setLastBackup(lastBackup)
+                .setNextCutPauseMs(nextCutPauseMs)
+                .addAllRepositories(repositories);
         bases.saveCheckpoint(checkpoint);
     }
 

@@ -41,7 +41,8 @@ class CutPauseTest {
 
     @Test
     void pauseOfTheCallerIsNeitherRaisedNorLogged() {
-        CutPause pause = new CutPause(DEFAULT_SPEC.toBuilder().clearRaisesPause().build(), 2_000);
+        CutPause pause =
+                new CutPause(DEFAULT_SPEC.toBuilder().clearRaisesPause().build(), 2_000);
 
         assertThat(pause.recordFailure(3_000)).isFalse();
         assertThat(pause.recordFailure(3_000)).isFalse();

@@ -1,8 +1,5 @@
 package io.shardfence.backup.repository;
 
-import io.shardfence.protocol.wire.TaskResult;
-import io.shardfence.protocol.wire.LayerFindings;
-import io.shardfence.protocol.wire.CheckLayers;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.backup.BackupCut;
 import io.shardfence.api.backup.Failures;
@@ -12,13 +9,16 @@ import io.shardfence.protocol.Repositories;
 import io.shardfence.protocol.wire.BackupLayer;
 import io.shardfence.protocol.wire.BackupManifest;
 import io.shardfence.protocol.wire.BackupState;
+import io.shardfence.protocol.wire.CheckLayers;
 import io.shardfence.protocol.wire.CollectParts;
+import io.shardfence.protocol.wire.LayerFindings;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.PartSummary;
 import io.shardfence.protocol.wire.PendingBackup;
 import io.shardfence.protocol.wire.PrepareBackup;
 import io.shardfence.protocol.wire.PreparedBackup;
 import io.shardfence.protocol.wire.ShardCut;
+import io.shardfence.protocol.wire.TaskResult;
 import io.shardfence.routing.ClusterCut;
 import java.io.IOException;
 import java.nio.LongBuffer;

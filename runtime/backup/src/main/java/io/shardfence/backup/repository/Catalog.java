@@ -58,7 +58,9 @@ public final class Catalog {
             return new Listing(
                     dataIds,
                     pendingIds,
-                    backupIds.stream().filter(id -> id.compareTo(maxBackupId) <= 0).toList(),
+                    backupIds.stream()
+                            .filter(id -> id.compareTo(maxBackupId) <= 0)
+                            .toList(),
                     historyStartIds,
                     pins);
         }

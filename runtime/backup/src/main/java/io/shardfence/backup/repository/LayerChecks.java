@@ -1,6 +1,5 @@
 package io.shardfence.backup.repository;
 
-import java.util.ArrayList;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.backup.Failures;
 import io.shardfence.api.backup.ParallelTasks;
@@ -12,6 +11,7 @@ import io.shardfence.protocol.wire.LayerFinding;
 import io.shardfence.protocol.wire.LayerFindings;
 import io.shardfence.protocol.wire.PartSummary;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -70,7 +70,8 @@ public final class LayerChecks {
             Repository repository, CheckLayers check, LayerFindings earlier, Consumer<String> notices)
             throws IOException, InterruptedException {
         // A share checks its files on several threads, but reads its rows on one.
-        CheckLayers.Builder item = check.toBuilder().setItemCount(check.getReadsRows() ? ParallelTasks.THREAD_COUNT : 1);
+        CheckLayers.Builder item =
+                check.toBuilder().setItemCount(check.getReadsRows() ? ParallelTasks.THREAD_COUNT : 1);
         return Findings.addShares(
                 earlier,
                 ParallelTasks.runTasks(

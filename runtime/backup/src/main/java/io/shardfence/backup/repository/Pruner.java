@@ -1,6 +1,5 @@
 package io.shardfence.backup.repository;
 
-import io.shardfence.protocol.wire.TaskResult;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.backup.Failures;
 import io.shardfence.protocol.wire.BackupManifest;
@@ -10,13 +9,12 @@ import io.shardfence.protocol.wire.PinSummary;
 import io.shardfence.protocol.wire.PrunePlan;
 import io.shardfence.protocol.wire.PruneSpec;
 import io.shardfence.protocol.wire.PruneSummary;
+import io.shardfence.protocol.wire.TaskResult;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
@@ -54,7 +52,8 @@ public final class Pruner {
             // A record that cannot be written only makes a later prune read its part again.
             result = tryPlan(
                     spec,
-                    LayerChecks.checkLocally(repository, result.getRequiredCheck(), result.getFindings(), notice -> {}));
+                    LayerChecks.checkLocally(
+                            repository, result.getRequiredCheck(), result.getFindings(), notice -> {}));
         }
         return result.getPrunePlan();
     }
@@ -166,8 +165,8 @@ public final class Pruner {
     }
 
     /** Returns the backups to keep of the newest history, {@code ids}, once they are proved to replace the others. */
-    private List<String> selectCurrentBackups(List<String> ids, PruneSpec spec, List<String> pinnedIds, LayerChecks checks)
-            throws IOException {
+    private List<String> selectCurrentBackups(
+            List<String> ids, PruneSpec spec, List<String> pinnedIds, LayerChecks checks) throws IOException {
         List<String> forcedIds = spec.getDeleteList();
         List<String> keptIds = Retention.selectBackups(ids, spec);
         if (keptIds.stream().anyMatch(forcedIds::contains)) {
@@ -181,8 +180,8 @@ public final class Pruner {
     }
 
     /** As {@link #selectCurrentBackups}, for an earlier history. Its files are checked only if it loses a backup. */
-    private List<String> selectEarlierBackups(List<String> ids, PruneSpec spec, List<String> pinnedIds, LayerChecks checks)
-            throws IOException {
+    private List<String> selectEarlierBackups(
+            List<String> ids, PruneSpec spec, List<String> pinnedIds, LayerChecks checks) throws IOException {
         List<String> keptIds = Retention.selectBackups(ids, spec);
         List<String> prunedIds = excludeIds(excludeIds(ids, keptIds), pinnedIds);
         try {
@@ -196,8 +195,7 @@ public final class Pruner {
         }
     }
 
-    private void checkSuccessors(List<String> prunedIds, List<String> keptIds, LayerChecks checks)
-            throws IOException {
+    private void checkSuccessors(List<String> prunedIds, List<String> keptIds, LayerChecks checks) throws IOException {
         List<BackupManifest> kept = readManifests(keptIds);
         Set<String> checkedIds = selectCheckedIds(prunedIds, keptIds);
         for (BackupManifest manifest : kept) {
@@ -288,7 +286,8 @@ public final class Pruner {
      * Returns whether some manifest has records for all its {@code isRelevant} layers. It begins with the newest, because {@code verify
      * --new} keeps only the records of recent backups current. A schedule may have published others since that verification.
      */
-    private static boolean hasVerifiedBackup(List<BackupManifest> manifests, Predicate<BlobReference> isRelevant, LayerChecks checks) {
+    private static boolean hasVerifiedBackup(
+            List<BackupManifest> manifests, Predicate<BlobReference> isRelevant, LayerChecks checks) {
         Set<BlobReference> verifiedLayers = new HashSet<>();
         Set<BlobReference> unverifiedLayers = new HashSet<>();
         for (int index = manifests.size() - 1; index >= 0; index--) {

@@ -1,9 +1,5 @@
 package io.shardfence.backup.repository;
 
-import io.shardfence.protocol.wire.LayerFindings;
-import io.shardfence.protocol.wire.TaskResult;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +10,7 @@ import io.shardfence.protocol.env.BackupWorkers.CutPage;
 import io.shardfence.protocol.env.BackupWorkers.CutSource;
 import io.shardfence.protocol.wire.BackupManifest;
 import io.shardfence.protocol.wire.BackupState;
+import io.shardfence.protocol.wire.LayerFindings;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.PendingBackup;
 import io.shardfence.protocol.wire.PrepareBackup;
@@ -21,6 +18,7 @@ import io.shardfence.protocol.wire.PreparedBackup;
 import io.shardfence.protocol.wire.PruneSummary;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.ShardCut;
+import io.shardfence.protocol.wire.TaskResult;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -30,6 +28,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The steps of a backup job meet other clusters' backups, and delayed tasks of their own. */
 class BackupStepsTest {
@@ -133,9 +133,11 @@ class BackupStepsTest {
 
         TaskResult.Builder second = steps.tryPrepare(
                 request,
-                LayerChecks.checkLocally(backups.repository, first.getRequiredCheck(), first.getFindings(), notices::add));
+                LayerChecks.checkLocally(
+                        backups.repository, first.getRequiredCheck(), first.getFindings(), notices::add));
 
-        assertThat(backups.catalog.listPendingIds()).containsExactly(second.getPrepared().getBackupId());
+        assertThat(backups.catalog.listPendingIds())
+                .containsExactly(second.getPrepared().getBackupId());
         assertThat(backups.catalog.listBackupIds()).isEqualTo(lacksFile ? List.of() : List.of(id));
     }
 

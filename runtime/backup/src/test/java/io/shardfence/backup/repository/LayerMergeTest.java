@@ -1,14 +1,12 @@
 package io.shardfence.backup.repository;
 
-import io.shardfence.protocol.wire.LayerFinding;
-import io.shardfence.protocol.wire.TaskResult;
-import io.shardfence.protocol.Findings;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.protocol.ChunkSpace;
+import io.shardfence.protocol.Findings;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.Repositories;
 import io.shardfence.protocol.RowChecksums;
@@ -17,9 +15,9 @@ import io.shardfence.protocol.env.BackupWorkers.CutSource;
 import io.shardfence.protocol.env.TokenBucket;
 import io.shardfence.protocol.wire.BackupManifest;
 import io.shardfence.protocol.wire.BackupState;
-import io.shardfence.protocol.wire.BlobReference;
 import io.shardfence.protocol.wire.CheckLayers;
 import io.shardfence.protocol.wire.CollectParts;
+import io.shardfence.protocol.wire.LayerFinding;
 import io.shardfence.protocol.wire.LayerFindings;
 import io.shardfence.protocol.wire.MergeItem;
 import io.shardfence.protocol.wire.MergePlan;
@@ -31,6 +29,7 @@ import io.shardfence.protocol.wire.PreparedBackup;
 import io.shardfence.protocol.wire.PruneSpec;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.ShardCut;
+import io.shardfence.protocol.wire.TaskResult;
 import io.shardfence.protocol.wire.VerifyItem;
 import io.shardfence.protocol.wire.VerifySpec;
 import java.io.IOException;
@@ -211,14 +210,17 @@ class LayerMergeTest {
                 .setItemCount(2);
 
         assertThat(baseDamages).singleElement().asString().contains(fullId, "is missing");
-        assertThat(LayerChecks.checkShare(repository, item.setIndex(0).build(), notice -> {}).getLayersList())
+        assertThat(LayerChecks.checkShare(repository, item.setIndex(0).build(), notice -> {})
+                        .getLayersList())
                 .hasSize(3)
                 .allMatch(finding -> finding.getFileDamage().isEmpty());
-        List<LayerFinding> findings = LayerChecks.checkShare(repository, item.setIndex(1).build(), notice -> {})
+        List<LayerFinding> findings = LayerChecks.checkShare(
+                        repository, item.setIndex(1).build(), notice -> {})
                 .getLayersList();
         assertThat(findings)
                 .hasSize(3)
-                .allMatch(finding -> finding.getFileDamage().isEmpty() != finding.getLayer().contains(fullId))
+                .allMatch(finding ->
+                        finding.getFileDamage().isEmpty() != finding.getLayer().contains(fullId))
                 .noneMatch(LayerFinding::getVerified);
     }
 
@@ -241,7 +243,9 @@ class LayerMergeTest {
         assertThatThrownBy(() -> pruner.tryPlan(spec, findings))
                 .hasMessageContaining("no backup to keep is intact")
                 .hasMessageContaining(keptId + "/shard-1/rows-");
-        assertThat(listFiles("/verified")).hasSize(2).noneMatch(file -> file.toString().contains("/shard-1/"));
+        assertThat(listFiles("/verified"))
+                .hasSize(2)
+                .noneMatch(file -> file.toString().contains("/shard-1/"));
     }
 
     @Test

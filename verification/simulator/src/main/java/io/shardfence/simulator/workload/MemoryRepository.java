@@ -1,8 +1,5 @@
 package io.shardfence.simulator.workload;
 
-import io.shardfence.protocol.wire.CheckLayers;
-import io.shardfence.protocol.wire.LayerFinding;
-import io.shardfence.protocol.wire.BlobReference;
 import com.google.protobuf.ByteString;
 import io.shardfence.checker.BackupObservation;
 import io.shardfence.protocol.ChunkSpace;
@@ -17,8 +14,11 @@ import io.shardfence.protocol.wire.BackupSpec;
 import io.shardfence.protocol.wire.BackupState;
 import io.shardfence.protocol.wire.BackupSummary;
 import io.shardfence.protocol.wire.BeginRepositoryJobCommand;
+import io.shardfence.protocol.wire.BlobReference;
+import io.shardfence.protocol.wire.CheckLayers;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.JobSubmission;
+import io.shardfence.protocol.wire.LayerFinding;
 import io.shardfence.protocol.wire.MergePlan;
 import io.shardfence.protocol.wire.MergeSummary;
 import io.shardfence.protocol.wire.Outcome;
@@ -67,7 +67,8 @@ public final class MemoryRepository extends MemoryUploads {
 
     private static final int MERGED_LAYER_COUNT = 4;
     /** Stands for all layers in a check. */
-    private static final BlobReference LAYER = BlobReference.newBuilder().setFile("layer").build();
+    private static final BlobReference LAYER =
+            BlobReference.newBuilder().setFile("layer").build();
 
     private static final RepositoryLocation LOCATION = RepositoryLocation.newBuilder()
             .setLocation("/memory")
@@ -315,7 +316,9 @@ public final class MemoryRepository extends MemoryUploads {
             case CHECK_LAYERS -> {
                 CheckLayers item = task.getCheckLayers();
                 if (item.getReadsRows() || hasRecords) {
-                    verifiedSharesByJob.computeIfAbsent(job, unused -> new TreeSet<>()).add(item.getIndex());
+                    verifiedSharesByJob
+                            .computeIfAbsent(job, unused -> new TreeSet<>())
+                            .add(item.getIndex());
                     shareCountsByJob.merge(job, item.getItemCount(), Math::min);
                 }
                 result.getFindingsBuilder()
@@ -354,8 +357,8 @@ public final class MemoryRepository extends MemoryUploads {
         }
         List<String> ids = listPublishedIds();
         result.getPrunePlanBuilder()
-                .addAllDeletedIds(
-                        ids.subList(0, Math.max(0, ids.size() - task.getPlanPrune().getKeep())));
+                .addAllDeletedIds(ids.subList(
+                        0, Math.max(0, ids.size() - task.getPlanPrune().getKeep())));
     }
 
     private PreparedBackup.Builder prepareBackup(String job, PrepareBackup request) {
