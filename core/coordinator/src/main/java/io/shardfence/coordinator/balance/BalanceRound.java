@@ -28,9 +28,6 @@ final class BalanceRound {
      */
     private static final long LARGE_CHUNK_BYTES = 4 << 20;
 
-    /** Chunks share a move up to this size, at which their rows begin to cost more than the move's log entries. */
-    private static final long MAX_SHARED_MOVE_BYTES = ShardLoads.CHUNK_COST_BYTES;
-
     private final LeaderContext context;
     private final ShardLoads loads;
     private final ChunkPicker picker;
@@ -139,22 +136,9 @@ final class BalanceRound {
      * as long as each of them would get a move of its own.
      */
     int findMoveEnd(int start, int recipient) {
-        ChunkMap map = context.state().map;
-        int donor = map.getOwner(start);
-        int chunkCount = map.getSpace().chunkCount();
-        int maxEnd = Math.min(chunkCount, start + context.rules().getMaxChunksPerMove(chunkCount));
+        int donor = context.state().map.getOwner(start);
         long maxLoad = Math.min(getMeanLoad() - loads.getMaxLoad(recipient), loads.getMinLoad(donor) - getMeanLoad());
-        long maxByteCount = getMaxByteCount(donor, recipient);
-        long byteCount = context.reports().getSizeBound(donor, start);
-        int end = start + 1;
-        for (; end < maxEnd && picker.isMovable(end, donor); end++) {
-            byteCount += context.reports().getSizeBound(donor, end);
-            long addedLoad = byteCount + (end - start) * ShardLoads.CHUNK_COST_BYTES;
-            if (byteCount > MAX_SHARED_MOVE_BYTES || addedLoad > Math.min(maxLoad, maxByteCount)) {
-                break;
-            }
-        }
-        return end;
+        return picker.findMoveEnd(start, Math.min(maxLoad, getMaxByteCount(donor, recipient)));
     }
 
     private boolean canExtendRun(int chunk, int recipient) {

@@ -47,10 +47,9 @@ record ChunkPicker(LeaderContext context, MoveOpener opener, PlacementRules.@Nul
         return chunk >= 0 ? chunk : findMovableChunk(donor, start, pivot, maxByteCount);
     }
 
-    boolean isMovable(int chunk, int donor) {
-        return context.state().map.getOwner(chunk) == donor
-                && !opener.isChunkHeld(chunk, donor)
-                && skipExcludedChunks(chunk) == chunk;
+    /** See {@link MoveOpener#findMoveEnd}. */
+    int findMoveEnd(int start, long maxAddedLoad) {
+        return opener.findMoveEnd(start, maxAddedLoad, chunk -> skipExcludedChunks(chunk) == chunk);
     }
 
     private int getEndChunk() {

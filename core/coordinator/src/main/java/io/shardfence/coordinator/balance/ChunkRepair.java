@@ -30,8 +30,8 @@ import java.util.stream.IntStream;
 /** Opens the balancer's moves that no difference in load calls for: off a filling disk, and back under a placement rule. */
 public final class ChunkRepair {
     private static final int MAX_DESCRIPTION_COUNT = 10;
-    /** Each chunk costs a scan of the shards, and a stop must not wait for many of those. */
-    private static final int MAX_CHUNKS_PER_TICK = 16;
+    /** Each move costs a scan of the shards, and a stop must not wait for many of those. */
+    private static final int MAX_MOVES_PER_TICK = 16;
 
     private static final long RETRY_DELAY_MS = 500;
 
@@ -48,7 +48,7 @@ public final class ChunkRepair {
     private List<Copy> violatingCopies = List.of();
 
     private long checkedTopologyVersion;
-    private int remainingChunkCount;
+    private int remainingMoveCount;
 
     /** One measurement of a server's excess, which its moves pay off. */
     private static final class Shedding {
@@ -68,7 +68,7 @@ public final class ChunkRepair {
 
     /** A filling disk does not wait for a daily window. */
     void openMoves(boolean isWindowOpen) {
-        remainingChunkCount = MAX_CHUNKS_PER_TICK;
+        remainingMoveCount = MAX_MOVES_PER_TICK;
         slice.restart();
         sheddingByServer
                 .values()
@@ -123,7 +123,7 @@ public final class ChunkRepair {
             shedding.remainingBytes = loads.getDiskSpace().getExcessBytes(server) - getLeavingBytes(server);
             sheddingByServer.put(server, shedding);
         }
-        if (shedding.remainingBytes > 0 && remainingChunkCount > 0 && context.getNowMs() >= shedding.retryMs) {
+        if (shedding.remainingBytes > 0 && remainingMoveCount > 0 && context.getNowMs() >= shedding.retryMs) {
             shedFromDonors(server, shedding);
         }
         if (getLeavingBytes(server) > 0) {
@@ -136,7 +136,7 @@ public final class ChunkRepair {
     private void shedFromDonors(int server, Shedding shedding) {
         Map<Integer, Integer> cursorsByDonor = new LinkedHashMap<>();
         loads.getDiskSpace().getShards(server).forEach(shard -> cursorsByDonor.put(shard.getId(), 0));
-        while (shedding.remainingBytes > 0 && remainingChunkCount > 0 && opener.getFreeSlotCount() > 0) {
+        while (shedding.remainingBytes > 0 && remainingMoveCount > 0 && opener.getFreeSlotCount() > 0) {
             if (cursorsByDonor.isEmpty()) {
                 shedding.retryMs = context.getNowMs() + RETRY_DELAY_MS;
                 return;
@@ -192,14 +192,19 @@ public final class ChunkRepair {
     }
 
     private long openMove(int chunk, int donor, List<Integer> allowed, double limit) {
-        remainingChunkCount--;
+        remainingMoveCount--;
         int recipient = findRecipient(donor, allowed, context.reports().getSizeBound(donor, chunk), limit);
         if (recipient < 0) {
             return -1;
         }
 
-        remainingChunkCount = slice.hasTimeLeft() ? remainingChunkCount : 0;
-        return opener.openSingleMove(chunk, recipient, "");
+        remainingMoveCount = slice.hasTimeLeft() ? remainingMoveCount : 0;
+        int boundary = context.state().placementRules.findNextBoundary(chunk);
+        int end = opener.findMoveEnd(
+                chunk,
+                loads.getDiskSpace().getMoveFreeBytes(donor, recipient, limit),
+                next -> next < boundary && skipBusyChunks(next, donor) == next);
+        return opener.openMove(chunk, end, recipient, "");
     }
 
     private int findRecipient(int donor, List<Integer> allowed, long byteCount, double limit) {
@@ -263,7 +268,7 @@ public final class ChunkRepair {
     }
 
     private boolean canDonate(int shard) {
-        return remainingChunkCount > 0 && opener.getFreeSlotCount() > 0 && isActive(shard) && opener.canAddCopy(shard);
+        return remainingMoveCount > 0 && opener.getFreeSlotCount() > 0 && isActive(shard) && opener.canAddCopy(shard);
     }
 
     private boolean isActive(int shard) {

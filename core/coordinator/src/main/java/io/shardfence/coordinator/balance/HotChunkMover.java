@@ -99,7 +99,7 @@ public final class HotChunkMover {
         if (!isGain(ratesByServer.get(getLeader(hot.shard())), ratesByServer.get(getLeader(recipient)), hot.rate())) {
             return false;
         }
-        opener.openSingleMove(hot.chunk(), recipient, "");
+        opener.openMove(hot.chunk(), hot.chunk() + 1, recipient, "");
         rates.getRate(hot.shard()).minRatesByChunk().forEach((chunk, rate) -> {
             if (rate >= hot.rate()) {
                 opener.getPinnedChunks().pinChunk(chunk);

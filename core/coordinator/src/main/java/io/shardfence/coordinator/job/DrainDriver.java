@@ -19,9 +19,9 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 
-/** Empties a shard chunk by chunk, giving runs of adjacent chunks, several at a time, to the lightest shards that the rules allow. */
+/** Empties a shard by giving runs of adjacent chunks, several at a time, to the lightest shards that the rules allow. */
 public final class DrainDriver extends JobDriver {
-    private static final int MAX_RUN_LENGTH = 16;
+    private static final int MAX_MOVES_PER_RUN = 16;
     /** The donor sends its oldest copies first, so these must alternate between recipients to keep several busy. */
     private static final int MAX_RUN_COUNT = 4;
 
@@ -136,9 +136,10 @@ public final class DrainDriver extends JobDriver {
             if (length <= 0 && !runs.isEmpty()) {
                 return;
             }
+            int maxLength = MAX_MOVES_PER_RUN * opener.getMaxChunksPerMove(byteCount);
             cursor = Math.min(
                     context.state().placementRules.findNextBoundary(start),
-                    start + (int) Math.max(1, Math.min(MAX_RUN_LENGTH, length)));
+                    start + (int) Math.max(1, Math.min(maxLength, length)));
             if (recipient < 0) {
                 return;
             }
@@ -153,8 +154,13 @@ public final class DrainDriver extends JobDriver {
                 && chunk < run.end()
                 && canReceive(run.recipient(), context.reports().getSizeBound(shard, chunk))
                 && getAllowedRecipients(context.state(), chunk, shard).contains(run.recipient())) {
-            opener.openSingleMove(chunk, run.recipient(), id);
-            runs.add(new Run(run.recipient(), chunk + 1, run.end()));
+            int maxEnd = Math.min(run.end(), context.state().placementRules.findNextBoundary(chunk));
+            int end = opener.findMoveEnd(
+                    chunk,
+                    loads.getDiskSpace().getShardFreeBytes(run.recipient(), DiskSpace.HARD_LIMIT),
+                    next -> next < maxEnd);
+            opener.openMove(chunk, end, run.recipient(), id);
+            runs.add(new Run(run.recipient(), end, run.end()));
         }
     }
 

@@ -1,5 +1,7 @@
 package io.shardfence.coordinator.move;
 
+import java.util.function.IntPredicate;
+import io.shardfence.coordinator.state.ChunkMap;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.context.Proposer;
 import io.shardfence.coordinator.state.ActionResult;
@@ -21,6 +23,9 @@ public final class MoveOpener {
     private static final int MAX_SLOT_COUNT = 4096;
 
     private static final int MAX_MOVES_PER_SHARD = 256;
+
+    /** Chunks share a move up to this size, at which their rows begin to cost more than the move's log entries. */
+    private static final long MAX_SHARED_MOVE_BYTES = ShardLoads.CHUNK_COST_BYTES;
 
     private final LeaderContext context;
     private final Proposer proposer;
@@ -84,12 +89,36 @@ public final class MoveOpener {
         return proposedChunks.contains(chunk) || context.state().copies.isChunkHeld(chunk, owner);
     }
 
-    /** Opens a move of one chunk for a drain {@code job}, or for the balancer if that is empty. Returns its size bound. */
-    public long openSingleMove(int chunk, int recipient, String job) {
-        return openMove(chunk, chunk + 1, recipient, job);
+    /** Returns how many chunks of {@code chunkBytes} each one move may cover. */
+    public int getMaxChunksPerMove(long chunkBytes) {
+        int maxCount = context.rules().getMaxChunksPerMove(context.state().map.getSpace().chunkCount());
+        return (int) Math.max(1, Math.min(maxCount, MAX_SHARED_MOVE_BYTES / Math.max(1, chunkBytes)));
     }
 
-    /** As {@link #openSingleMove}, for the chunks of one owner from {@code start} to {@code end} (exclusive). They take one slot. */
+    /**
+     * Returns the end (exclusive) of a move that begins at {@code start}. It covers the following tiny chunks of the same owner
+     * while they are not held, satisfy {@code isMovable}, and add at most {@code maxAddedLoad} to the fixed cost of the first.
+     */
+    public int findMoveEnd(int start, long maxAddedLoad, IntPredicate isMovable) {
+        ChunkMap map = context.state().map;
+        int donor = map.getOwner(start);
+        int maxEnd = Math.min(map.getSpace().chunkCount(), start + getMaxChunksPerMove(0));
+        long byteCount = context.reports().getSizeBound(donor, start);
+        int end = start + 1;
+        for (; end < maxEnd && map.getOwner(end) == donor && !isChunkHeld(end, donor) && isMovable.test(end); end++) {
+            byteCount += context.reports().getSizeBound(donor, end);
+            long addedLoad = byteCount + (end - start) * ShardLoads.CHUNK_COST_BYTES;
+            if (byteCount > MAX_SHARED_MOVE_BYTES || addedLoad > maxAddedLoad) {
+                break;
+            }
+        }
+        return end;
+    }
+
+    /**
+     * Opens a move of one owner's chunks from {@code start} to {@code end} (exclusive), for a drain {@code job} or, if that is empty,
+     * for the balancer. They take one slot. Returns their size bound.
+     */
     public long openMove(int start, int end, int recipient, String job) {
         int donor = context.state().map.getOwner(start);
         OpenMove open = OpenMove.newBuilder()

@@ -82,7 +82,7 @@ public final class MoveTracker {
     public void onCopyChanged(Copy copy) {
         TrackedCopy tracked = getTracked(copy);
         if (copy.isCommitted() && !copy.isReshard()) {
-            getMeter(tracked).recordProgress(0, 1);
+            getMeter(tracked).recordProgress(0, copy.getChunkCount());
         }
         if (copy.isCommitted()) {
             rateRecorder.recordCommit(copy);

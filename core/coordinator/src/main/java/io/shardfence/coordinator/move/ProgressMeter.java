@@ -36,6 +36,7 @@ public final class ProgressMeter {
         samples.add(new Sample(context.getNowMs(), byteCount, moveCount));
     }
 
+    /** A reshard counts copies as moves. All other work counts chunks, because its moves cover varying numbers of them. */
     public void recordProgress(long addedBytes, int finishedMoveCount) {
         if (addedBytes == 0 && finishedMoveCount == 0) {
             return;

@@ -49,7 +49,7 @@ public record BalancerQueries(
         }
         long remainingBytes =
                 copies.stream().mapToLong(TrackedCopy::getRemainingByteCount).sum();
-        long remainingMoveCount = copies.size();
+        long remainingMoveCount = copies.stream().mapToLong(tracked -> tracked.copy.getChunkCount()).sum();
         if (hasUsefulMove) {
             for (Int2LongMap.Entry surplus : balancer.estimateSurplusLoads().int2LongEntrySet()) {
                 int shard = surplus.getIntKey();

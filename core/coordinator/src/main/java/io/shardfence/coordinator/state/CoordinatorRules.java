@@ -72,7 +72,7 @@ public class CoordinatorRules {
     }
 
     /**
-     * No safety rule: the most tiny chunks that one move of the balancer covers. A freeze blocks them all, so 250 moves cover at most
+     * No safety rule: the most tiny chunks that one move of the balancer or of a drain covers. A freeze blocks them all, so 250 moves cover at most
      * 1% of {@code chunkCount}. See journal/decisions/small-moves.md.
      */
     public int getMaxChunksPerMove(int chunkCount) {

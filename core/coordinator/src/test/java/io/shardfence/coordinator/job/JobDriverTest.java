@@ -99,6 +99,19 @@ class JobDriverTest {
     }
 
     @Test
+    void drainOfTinyChunksSharesMovesAndSpreadsThemEvenly() {
+        CoordinatorCluster large = new CoordinatorCluster(6_000, 66_000, 64_000, 64_000);
+        large.runSuccessfully(Commands.createDrain("job", 0));
+        large.releaseInitialHold();
+
+        large.waitUntilCommitted("job");
+
+        assertThat(large.getJob("job").getProgress().getChunksDone()).isEqualTo(6_000);
+        assertThat(large.getView().getMovesCommitted()).isLessThan(1_000);
+        assertThat(large.getChunkCounts().subList(1, 4)).allMatch(chunkCount -> Math.abs(chunkCount - 66_667) < 200);
+    }
+
+    @Test
     void throttleLimitsBytesPerSecondOfSmallMoves() {
         IntStream.range(0, 80).forEach(chunk -> cluster.shards.bytesByChunk.put(chunk, 1000L));
         cluster.runSuccessfully(Commands.createDrain("job", 0));
