@@ -16,12 +16,22 @@ public final class EventLoopShare {
 
     private static final long WRITE_IDLE_TIMEOUT_US = 1_000_000;
 
+    /**
+     * Stops and changes of the leader cause directives that no delay prevents, and on an overloaded machine those alone exceed the
+     * share. So after this wait the deficit is dropped, and copies may send for the share of this time.
+     */
+    private static final long MAX_WAIT_US = 1_000_000;
+
     private final Scheduler scheduler;
     private final LongSupplier latencyBudgetUs;
     /** Counts microseconds in place of bytes. */
     private final TokenBucket bucket;
 
     private long limitedUntilUs = Long.MIN_VALUE;
+    /** When the present wait of the copies ends at the latest, or {@code Long.MAX_VALUE} if none waits. */
+    private long waitDeadlineUs = Long.MAX_VALUE;
+
+    private long exemptUntilUs = Long.MIN_VALUE;
     private boolean delayedCopies;
 
     EventLoopShare(Scheduler scheduler, LongSupplier latencyBudgetUs) {
@@ -45,7 +55,14 @@ public final class EventLoopShare {
 
     /** Returns how long a waiting copy must still wait, or 0. */
     long requestDelayMs() {
-        long delayUs = bucket.getDelayUs(bucket.getChargedByteCount());
+        long nowUs = scheduler.getNowUs();
+        if (nowUs >= waitDeadlineUs) {
+            exemptUntilUs = nowUs + (long) (MAX_WAIT_US * Math.min(1, (double) latencyBudgetUs.getAsLong() / FULL_SHARE_BUDGET_US));
+            // The next charge sets the rate again.
+            bucket.setRate(Double.POSITIVE_INFINITY);
+        }
+        long delayUs = nowUs < exemptUntilUs ? 0 : bucket.getDelayUs(bucket.getChargedByteCount());
+        waitDeadlineUs = delayUs == 0 ? Long.MAX_VALUE : Math.min(waitDeadlineUs, nowUs + MAX_WAIT_US);
         delayedCopies |= delayUs > 0;
         return (delayUs + 999) / 1000;
     }

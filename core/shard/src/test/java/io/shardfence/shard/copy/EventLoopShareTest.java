@@ -3,6 +3,7 @@ package io.shardfence.shard.copy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import org.junit.jupiter.api.Test;
 import io.shardfence.fakes.FakeScheduler;
 import io.shardfence.transfer.Pacer;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,5 +33,23 @@ class EventLoopShareTest {
 
         assertThat(workMs).isCloseTo(expectedWorkMs, withinPercentage(5));
         assertThat(share.takeDelayedCopies()).isEqualTo(expectedWorkMs < 10_000);
+    }
+
+    @Test
+    void copiesKeepTheirShareWhileDirectivesAloneExceedIt() {
+        FakeScheduler scheduler = new FakeScheduler(1);
+        EventLoopShare share = new EventLoopShare(scheduler, () -> 5_000);
+        int admittedMs = 0;
+
+        for (int timeMs = 0; timeMs < 11_000; timeMs++) {
+            share.recordUserWrite(scheduler.getNowUs());
+            if (timeMs % 25 == 0) {
+                share.recordMoveWork(scheduler.getNowUs() - 5_000);
+            }
+            admittedMs += share.requestDelayMs() == 0 ? 1 : 0;
+            scheduler.runFor(1);
+        }
+
+        assertThat(admittedMs).isBetween(900, 1_100);
     }
 }
