@@ -162,9 +162,12 @@ public final class Topologies {
 
     /** Returns a zone or host without which a group has no quorum. {@code domains} has that of each member. */
     public static Optional<String> findCriticalDomain(List<String> domains) {
-        return domains.stream()
-                .filter(domain -> 2 * Collections.frequency(domains, domain) >= domains.size())
-                .findFirst();
+        for (String domain : domains) {
+            if (2 * Collections.frequency(domains, domain) >= domains.size()) {
+                return Optional.of(domain);
+            }
+        }
+        return Optional.empty();
     }
 
     /** Returns the replica that leads {@code shard} when nothing has failed. */

@@ -2,12 +2,13 @@ package io.shardfence.coordinator.balance;
 
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.move.ShardLoads;
+import io.shardfence.coordinator.move.ShardQueue;
 import io.shardfence.coordinator.space.DiskSpace;
 import io.shardfence.coordinator.state.ChunkMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Comparator;
-import java.util.List;
 import java.util.NavigableSet;
-import java.util.PriorityQueue;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
@@ -31,15 +32,17 @@ final class BalanceRound {
     private final LeaderContext context;
     private final ShardLoads loads;
     private final ChunkPicker picker;
-    private final List<Integer> shards;
+    private final IntList shards;
     private final Tolerance tolerance;
     private final IntPredicate canDonate;
     private final IntPredicate canReceive;
-    /** Heaviest first. A load is refreshed when its entry is visited. */
-    private @Nullable NavigableSet<Donor> donors;
+    /** The heaviest shards, heaviest first. A load is refreshed when its entry is visited. */
+    private final NavigableSet<Donor> donors = new TreeSet<>(Donor.ORDER);
+    /** The shards that no search has reached yet, by their negated load. */
+    private @Nullable ShardQueue unvisitedDonors;
 
-    /** The shards below the mean that have not been found unable to receive, lightest first. Entries are refreshed likewise. */
-    private @Nullable PriorityQueue<Recipient> recipients;
+    /** The shards that have not been found unable to receive, lightest first. Entries are refreshed likewise. */
+    private @Nullable ShardQueue recipients;
 
     private final long ordinaryChunkBytes;
     private final long initialTotalLoad;
@@ -51,16 +54,11 @@ final class BalanceRound {
                 Comparator.comparingLong(Donor::load).reversed().thenComparingInt(Donor::shard);
     }
 
-    private record Recipient(long load, int index) {
-        static final Comparator<Recipient> ORDER =
-                Comparator.comparingLong(Recipient::load).thenComparingInt(Recipient::index);
-    }
-
     BalanceRound(
             LeaderContext context,
             ShardLoads loads,
             ChunkPicker picker,
-            List<Integer> shards,
+            IntList shards,
             Tolerance tolerance,
             IntPredicate canDonate,
             IntPredicate canReceive) {
@@ -70,13 +68,28 @@ final class BalanceRound {
         this.tolerance = tolerance;
         this.canDonate = canDonate;
         this.canReceive = canReceive;
-        ordinaryChunkBytes = estimateChunkBytes(context, shards);
-        // A shard that cannot take its share must not keep the other shards above the mean.
-        long meanLoad = shards.stream().mapToLong(loads::getLoad).sum() / Math.max(1, shards.size());
-        this.shards = shards.stream()
-                .filter(shard -> loads.getLoad(shard) >= meanLoad || loads.expectsFreeSpace() || hasFreeSpace(shard))
-                .toList();
-        initialTotalLoad = this.shards.stream().mapToLong(loads::getLoad).sum();
+        long byteCount = 0;
+        long chunkCount = 0;
+        long load = 0;
+        for (int index = 0; index < shards.size(); index++) {
+            int shard = shards.getInt(index);
+            byteCount += context.reports().getByteCount(shard);
+            chunkCount += context.state().map.getChunkCount(shard);
+            load += loads.getLoad(shard);
+        }
+        // Twice the mean, because a move reserves an upper bound on its chunk's size.
+        ordinaryChunkBytes = 2 * byteCount / Math.max(1, chunkCount);
+        if (loads.expectsFreeSpace()
+                || loads.getDiskSpace().getMinShardFreeBytes(DiskSpace.BALANCE_LIMIT) > ordinaryChunkBytes) {
+            this.shards = shards;
+            initialTotalLoad = load;
+        } else {
+            // A shard that cannot take its share must not keep the other shards above the mean.
+            long meanLoad = load / Math.max(1, shards.size());
+            this.shards = IntArrayList.toList(
+                    shards.intStream().filter(shard -> loads.getLoad(shard) >= meanLoad || hasFreeSpace(shard)));
+            initialTotalLoad = this.shards.intStream().mapToLong(loads::getLoad).sum();
+        }
         restart();
     }
 
@@ -84,23 +97,24 @@ final class BalanceRound {
     void restart() {
         shardCount = shards.size();
         totalLoad = initialTotalLoad;
-        donors = null;
+        donors.clear();
+        unvisitedDonors = null;
         recipients = null;
     }
 
     /** Returns the lightest shard that may receive a chunk, or -1. */
     int findRecipient() {
-        PriorityQueue<Recipient> queue = getRecipients();
-        while (!queue.isEmpty() && queue.element().load() < getMeanLoad()) {
-            Recipient lightest = queue.element();
-            int shard = shards.get(lightest.index());
-            if (lightest.load() != loads.getMaxLoad(shard)) {
-                queue.remove();
-                queue.add(new Recipient(loads.getMaxLoad(shard), lightest.index()));
+        if (recipients == null) {
+            recipients = new ShardQueue(shards, loads::getMaxLoad);
+        }
+        while (!recipients.isEmpty() && recipients.getFirstKey() < getMeanLoad()) {
+            int shard = recipients.getFirstShard();
+            if (recipients.getFirstKey() != loads.getMaxLoad(shard)) {
+                recipients.setFirstKey(loads.getMaxLoad(shard));
             } else if (canReceive.test(shard) && !loads.awaitsReplicaMove(shard) && hasFreeSpace(shard)) {
                 return shard;
             } else {
-                queue.remove();
+                recipients.removeFirstShard();
             }
         }
         return -1;
@@ -126,7 +140,7 @@ final class BalanceRound {
             // Its load cannot move, so it must not keep the other shards below the mean.
             totalLoad -= loads.getLoad(donor.shard());
             shardCount--;
-            getDonors().remove(donor);
+            donors.remove(donor);
         }
         return -1;
     }
@@ -154,20 +168,17 @@ final class BalanceRound {
      * collects no queue, and other pairs make the moves that it would have made.
      */
     private @Nullable Donor findDonor(int recipient) {
-        NavigableSet<Donor> queue = getDonors();
         Donor best = null;
         long minBacklog = Long.MAX_VALUE;
-        for (Donor donor = queue.isEmpty() ? null : queue.first();
-                donor != null && minBacklog > 0;
-                donor = queue.higher(donor)) {
+        for (Donor donor = findNextDonor(null); donor != null && minBacklog > 0; donor = findNextDonor(donor)) {
             int shard = donor.shard();
             if (donor.load() != loads.getMinLoad(shard)) {
-                queue.remove(donor);
-                queue.add(new Donor(loads.getMinLoad(shard), shard));
+                donors.remove(donor);
+                donors.add(new Donor(loads.getMinLoad(shard), shard));
             } else if (getMaxByteCount(shard, recipient) < 0) {
                 break;
             } else if (!canDonate.test(shard)) {
-                queue.remove(donor);
+                donors.remove(donor);
             } else if (getBacklog(shard, recipient) < minBacklog) {
                 best = donor;
                 minBacklog = getBacklog(shard, recipient);
@@ -219,17 +230,6 @@ final class BalanceRound {
         return getFreeBytes(shard) > ordinaryChunkBytes;
     }
 
-    private static long estimateChunkBytes(LeaderContext context, List<Integer> shards) {
-        long byteCount = 0;
-        long chunkCount = 0;
-        for (int shard : shards) {
-            byteCount += context.reports().getReport(shard).getByteCount();
-            chunkCount += context.state().map.getChunkCount(shard);
-        }
-        // Twice the mean, because a move reserves an upper bound on its chunk's size.
-        return 2 * byteCount / Math.max(1, chunkCount);
-    }
-
     private long getFreeBytes(int shard) {
         return loads.getDiskSpace().getShardFreeBytes(shard, DiskSpace.BALANCE_LIMIT);
     }
@@ -238,26 +238,21 @@ final class BalanceRound {
         return totalLoad / Math.max(1, shardCount);
     }
 
-    private NavigableSet<Donor> getDonors() {
-        if (donors == null) {
-            donors = new TreeSet<>(Donor.ORDER);
-            for (int shard : shards) {
-                donors.add(new Donor(loads.getMinLoad(shard), shard));
-            }
+    /** Returns the donor after {@code previous}, or the heaviest if that is null. */
+    private @Nullable Donor findNextDonor(@Nullable Donor previous) {
+        if (unvisitedDonors == null) {
+            unvisitedDonors = new ShardQueue(shards, shard -> -loads.getMinLoad(shard));
         }
-        return donors;
-    }
-
-    private PriorityQueue<Recipient> getRecipients() {
-        if (recipients == null) {
-            recipients = new PriorityQueue<>(Recipient.ORDER);
-            for (int index = 0; index < shards.size(); index++) {
-                long load = loads.getMaxLoad(shards.get(index));
-                if (load < getMeanLoad()) {
-                    recipients.add(new Recipient(load, index));
-                }
-            }
+        Donor next = previous != null ? donors.higher(previous) : donors.isEmpty() ? null : donors.first();
+        if (unvisitedDonors.isEmpty()) {
+            return next;
         }
-        return recipients;
+        Donor unvisited = new Donor(-unvisitedDonors.getFirstKey(), unvisitedDonors.getFirstShard());
+        if (next != null && Donor.ORDER.compare(next, unvisited) < 0) {
+            return next;
+        }
+        unvisitedDonors.removeFirstShard();
+        donors.add(unvisited);
+        return unvisited;
     }
 }

@@ -12,10 +12,11 @@ import io.shardfence.coordinator.state.PlacementRules;
 import io.shardfence.protocol.wire.ShardStatus;
 import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
 import java.util.List;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -104,12 +105,12 @@ public final class Balancer {
 
     /** Estimates the load that each shard has yet to give away, beyond its open moves and whatever the rules say. */
     public Int2LongLinkedOpenHashMap estimateSurplusLoads() {
-        List<Integer> shards = getLoadSharingShards(getAllShards());
-        long meanLoad = shards.stream().mapToLong(loads::getLoad).sum() / Math.max(1, shards.size());
+        IntList shards = context.state().membership.getLoadSharingShards();
+        long meanLoad = shards.intStream().mapToLong(loads::getLoad).sum() / Math.max(1, shards.size());
         Int2LongLinkedOpenHashMap surplusByShard = new Int2LongLinkedOpenHashMap();
-        shards.stream()
+        shards.intStream()
                 .filter(shard -> loads.getMinLoad(shard) > meanLoad)
-                .forEach(shard -> surplusByShard.put((int) shard, loads.getMinLoad(shard) - meanLoad));
+                .forEach(shard -> surplusByShard.put(shard, loads.getMinLoad(shard) - meanLoad));
         return surplusByShard;
     }
 
@@ -185,35 +186,28 @@ public final class Balancer {
                 isBalancing || loads.hasUnevenServer() ? Tolerance.STOP_PERCENT : Tolerance.START_PERCENT, noiseBytes);
         Stream<BalanceRound> ruled = context.state().placementRules.getRules().stream()
                 .filter(rule -> rule.shards().size() > 1)
-                .map(rule -> createRound(rule, rule.shards().stream(), tolerance, canDonate, canReceive));
-        return Stream.concat(Stream.of(createRound(null, getAllShards(), tolerance, canDonate, canReceive)), ruled);
+                .map(rule -> createRound(rule, listLoadSharingShards(rule), tolerance, canDonate, canReceive));
+        return Stream.concat(
+                Stream.of(createRound(
+                        null, context.state().membership.getLoadSharingShards(), tolerance, canDonate, canReceive)),
+                ruled);
     }
 
     private BalanceRound createRound(
             PlacementRules.@Nullable Rule rule,
-            Stream<Integer> shards,
+            IntList shards,
             Tolerance tolerance,
             IntPredicate canDonate,
             IntPredicate canReceive) {
         return new BalanceRound(
-                context,
-                loads,
-                new ChunkPicker(context, opener, rule),
-                getLoadSharingShards(shards),
-                tolerance,
-                canDonate,
-                canReceive);
+                context, loads, new ChunkPicker(context, opener, rule), shards, tolerance, canDonate, canReceive);
     }
 
-    private Stream<Integer> getAllShards() {
-        return IntStream.range(0, context.state().getTopology().getShardsCount())
-                .boxed();
-    }
-
-    private List<Integer> getLoadSharingShards(Stream<Integer> shards) {
-        return shards.filter(shard ->
-                        ShardWeights.sharesLoad(context.state().getTopology().getShards(shard)))
-                .toList();
+    private IntList listLoadSharingShards(PlacementRules.Rule rule) {
+        return IntArrayList.toList(rule.shards().stream()
+                .mapToInt(Integer::intValue)
+                .filter(shard ->
+                        ShardWeights.sharesLoad(context.state().getTopology().getShards(shard))));
     }
 
     private boolean isUsable(int shard) {

@@ -64,14 +64,10 @@ public final class ChunkSplitter {
 
     private static boolean hasOversizedChunks(LeaderContext context) {
         Topology topology = context.state().getTopology();
-        long byteCount = 0;
-        for (int shard = 0; shard < topology.getShardsCount(); shard++) {
-            byteCount += context.reports().getReport(shard).getByteCount();
-        }
         return allowsSplit(context, MAX_CHUNK_COUNT)
                 && context.rules()
                         .exceedsSplitSize(
-                                byteCount,
+                                context.getTotalByteCount(),
                                 topology.getChunkCount(),
                                 context.state().getSettings().getSplitChunkBytes());
     }

@@ -54,7 +54,7 @@ public final class HotChunkMover {
         context.state()
                 .membership
                 .getActiveShards()
-                .forEach(shard -> ratesByServer.addTo(
+                .forEach((int shard) -> ratesByServer.addTo(
                         getLeader(shard), rates.getRate(shard).minRate()));
         boolean hasMoved = false;
         for (HotChunk candidate : listCandidates(ratesByServer)) {

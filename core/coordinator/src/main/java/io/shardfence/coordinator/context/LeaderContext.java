@@ -102,6 +102,11 @@ public record LeaderContext(
                                 .anyMatch(shard -> reports.getLeaderNode(shard.getId()) == 0));
     }
 
+    /** Returns the rows of all shards, by their latest reports. */
+    public long getTotalByteCount() {
+        return reports.getTotalByteCount(state.getTopology().getShardsCount());
+    }
+
     /** Estimates the size of {@code chunkCount} of the shard's chunks from their mean size. */
     public long estimateByteCount(int shard, int chunkCount) {
         return (long) ((double) reports.getReport(shard).getByteCount()

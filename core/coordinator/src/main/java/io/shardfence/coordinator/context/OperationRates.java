@@ -5,7 +5,9 @@ import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.protocol.env.Scheduler;
 import io.shardfence.protocol.wire.ChunkSizes;
 import io.shardfence.protocol.wire.ShardInfo;
-import java.util.LinkedHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -27,8 +29,8 @@ public final class OperationRates {
 
     private final Scheduler scheduler;
     private final ShardReports reports;
-    private Map<Integer, ShardRate> finishedRates = Map.of();
-    private Map<Integer, ShardRate> runningRates = new LinkedHashMap<>();
+    private Int2ObjectMap<ShardRate> finishedRates = Int2ObjectMaps.emptyMap();
+    private Int2ObjectMap<ShardRate> runningRates = new Int2ObjectLinkedOpenHashMap<>();
     private long ordinaryRate = MIN_ORDINARY_RATE;
     private long periodEndMs;
     private long nextSampleMs;
@@ -40,9 +42,12 @@ public final class OperationRates {
         static final ShardRate IDLE = new ShardRate(0, 0, Map.of());
 
         ShardRate mergeSample(ShardRate sample) {
-            Map<Integer, Long> chunkRates = new TreeMap<>(minRatesByChunk);
-            chunkRates.keySet().retainAll(sample.minRatesByChunk.keySet());
-            chunkRates.replaceAll((chunk, rate) -> Math.min(rate, sample.minRatesByChunk.getOrDefault(chunk, 0L)));
+            Map<Integer, Long> chunkRates = Map.of();
+            if (!minRatesByChunk.isEmpty()) {
+                chunkRates = new TreeMap<>(minRatesByChunk);
+                chunkRates.keySet().retainAll(sample.minRatesByChunk.keySet());
+                chunkRates.replaceAll((chunk, rate) -> Math.min(rate, sample.minRatesByChunk.getOrDefault(chunk, 0L)));
+            }
             return new ShardRate(Math.min(minRate, sample.minRate), Math.max(maxRate, sample.maxRate), chunkRates);
         }
     }
@@ -55,7 +60,7 @@ public final class OperationRates {
 
     /** Forgets all measurements, after a move that outdates them. */
     public void restart() {
-        finishedRates = Map.of();
+        finishedRates = Int2ObjectMaps.emptyMap();
         runningRates.clear();
         nextSampleMs = scheduler.getNowMs();
         periodEndMs = scheduler.getNowMs() + PERIOD_MS;
@@ -87,11 +92,11 @@ public final class OperationRates {
         nextSampleMs = scheduler.getNowMs() + SAMPLE_INTERVAL_MS;
         state.membership
                 .getActiveShards()
-                .forEach(shard -> runningRates.merge(shard, takeSample(shard), ShardRate::mergeSample));
+                .forEach((int shard) -> runningRates.merge(shard, takeSample(shard), ShardRate::mergeSample));
         if (scheduler.getNowMs() >= periodEndMs) {
             periodEndMs = scheduler.getNowMs() + PERIOD_MS;
             finishedRates = runningRates;
-            runningRates = new LinkedHashMap<>();
+            runningRates = new Int2ObjectLinkedOpenHashMap<>();
             ordinaryRate = Math.max(MIN_ORDINARY_RATE, (long) finishedRates.values().stream()
                     .mapToLong(ShardRate::minRate)
                     .average()
@@ -129,6 +134,10 @@ public final class OperationRates {
             return ShardRate.IDLE;
         }
         ChunkSizes report = reports.getChunkSizes(shard);
+        if (report.getOperationsPerSecond() <= MIN_ORDINARY_RATE) {
+            // The shard cannot be hot in this period, so nothing reads the rates of its chunks.
+            return new ShardRate(report.getOperationsPerSecond(), report.getOperationsPerSecond(), Map.of());
+        }
         Map<Integer, Long> chunkRates = new TreeMap<>();
         report.getHottestChunksList()
                 .forEach(activity -> chunkRates.put(activity.getChunk(), activity.getOperationsPerSecond()));

@@ -3,6 +3,7 @@ package io.shardfence.coordinator.context;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.Topology;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -70,6 +71,11 @@ public record ServerStates(
 
     public boolean needsReplacement(int server) {
         return lost.contains(server) || leaving.contains(server);
+    }
+
+    public boolean needsAnyReplacement(List<Integer> replicas) {
+        return !(lost.isEmpty() && leaving.isEmpty())
+                && !(Collections.disjoint(lost, replicas) && Collections.disjoint(leaving, replicas));
     }
 
     /** Returns those of {@code replicas} that need no replacement, or all if there is none. */

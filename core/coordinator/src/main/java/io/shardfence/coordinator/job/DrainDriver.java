@@ -14,9 +14,9 @@ import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.coordinator.state.PlacementRules;
 import io.shardfence.protocol.wire.JobProgress;
 import io.shardfence.protocol.wire.ShardStatus;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 
 /** Empties a shard by giving runs of adjacent chunks, several at a time, to the lightest shards that the rules allow. */
@@ -25,11 +25,18 @@ public final class DrainDriver extends JobDriver {
     /** The donor sends its oldest copies first, so these must alternate between recipients to keep several busy. */
     private static final int MAX_RUN_COUNT = 4;
 
+    /** A large cluster computes the target load less often. */
+    private static final int SUMMED_SHARDS_PER_MS = 64;
+
     private final ShardLoads loads;
     private final KeptCopies keptCopies;
+    private final DrainRecipients recipients;
     private final ArrayDeque<Run> runs = new ArrayDeque<>();
     /** Where the next run begins. It wraps, so chunks whose moves were aborted get another turn. */
     private int cursor;
+
+    private long targetLoad;
+    private long targetLoadExpiryMs = Long.MIN_VALUE;
 
     /** The chunks of the drained shard from {@code start} to {@code end} (exclusive) are to go to {@code recipient}. */
     private record Run(int recipient, int start, int end) {}
@@ -44,6 +51,7 @@ public final class DrainDriver extends JobDriver {
         super(id, context, proposer, opener);
         this.loads = loads;
         this.keptCopies = keptCopies;
+        recipients = new DrainRecipients(context, opener, loads);
     }
 
     /** Returns the active shards that may receive {@code chunk}. A rule that allows none of them does not block a drain. */
@@ -67,8 +75,10 @@ public final class DrainDriver extends JobDriver {
             return;
         }
         keptCopies.resumeCopies(id, () -> canOpenMove(job));
+        // A stop waits for this turn, so it ends before a second ranking of all shards is used.
+        long maxRankingCount = recipients.getRankingCount() + 1;
         while (canOpenMove(job) && opener.canAddCopy(shard)) {
-            if (runs.isEmpty()) {
+            if (runs.isEmpty() && recipients.getRankingCount() <= maxRankingCount) {
                 planRuns(shard);
             }
             if (runs.isEmpty()) {
@@ -109,30 +119,27 @@ public final class DrainDriver extends JobDriver {
 
     /** Returns the mean load of the active shards once the drain has finished. */
     private long getTargetLoad(int drainedShard) {
-        List<Integer> active = context.state().membership.getActiveShards();
-        return (loads.getOwnedLoad(drainedShard)
-                        + active.stream().mapToLong(loads::getLoad).sum())
-                / active.size();
+        IntList active = context.state().membership.getActiveShards();
+        if (context.getNowMs() >= targetLoadExpiryMs) {
+            targetLoadExpiryMs = context.getNowMs() + active.size() / SUMMED_SHARDS_PER_MS;
+            targetLoad = (loads.getOwnedLoad(drainedShard)
+                            + active.intStream().mapToLong(loads::getLoad).sum())
+                    / active.size();
+        }
+        return targetLoad;
     }
 
     /** Plans consecutive runs for different recipients. A run ends early where its recipient reaches the target load. */
     private void planRuns(int shard) {
         ChunkMap map = context.state().map;
-        long targetLoad = getTargetLoad(shard);
         long chunkLoad = loads.getOwnedLoad(shard) / map.getChunkCount(shard);
         int start = findFreeChunk(shard, cursor);
         start = start >= 0 ? start : findFreeChunk(shard, 0);
         while (start >= 0 && runs.size() < MAX_RUN_COUNT) {
             long byteCount = context.reports().getSizeBound(shard, start);
-            int recipient = getAllowedRecipients(context.state(), start, shard).stream()
-                    .filter(allowed -> canReceive(allowed, byteCount)
-                            && runs.stream().noneMatch(run -> run.recipient() == allowed))
-                    .min(Comparator.<Integer, Boolean>comparing(
-                                    allowed -> !hasFreeSpace(allowed, byteCount, DiskSpace.BALANCE_LIMIT))
-                            .thenComparing(opener.getRecipientHealth()::isAvoided)
-                            .thenComparingLong(loads::getMaxLoad))
-                    .orElse(-1);
-            long length = recipient < 0 ? 0 : (targetLoad - loads.getMaxLoad(recipient)) / chunkLoad;
+            int recipient = recipients.chooseRecipient(
+                    start, shard, candidate -> runs.stream().anyMatch(run -> run.recipient() == candidate));
+            long length = recipient < 0 ? 0 : (getTargetLoad(shard) - loads.getMaxLoad(recipient)) / chunkLoad;
             if (length <= 0 && !runs.isEmpty()) {
                 return;
             }
@@ -152,8 +159,8 @@ public final class DrainDriver extends JobDriver {
         int chunk = findFreeChunk(shard, run.start());
         if (chunk >= 0
                 && chunk < run.end()
-                && canReceive(run.recipient(), context.reports().getSizeBound(shard, chunk))
-                && getAllowedRecipients(context.state(), chunk, shard).contains(run.recipient())) {
+                && recipients.canReceive(run.recipient(), context.reports().getSizeBound(shard, chunk))
+                && isAllowedRecipient(chunk, shard, run.recipient())) {
             int maxEnd = Math.min(run.end(), context.state().placementRules.findNextBoundary(chunk));
             int end = opener.findMoveEnd(
                     chunk,
@@ -169,15 +176,16 @@ public final class DrainDriver extends JobDriver {
         long byteCount = context.estimateByteCount(shard, 1);
         int chunk = Math.max(0, context.state().map.findNextChunk(shard, 0));
         return getAllowedRecipients(context.state(), chunk, shard).stream()
-                .noneMatch(recipient -> hasFreeSpace(recipient, byteCount, DiskSpace.HARD_LIMIT));
+                .noneMatch(recipient -> recipients.hasFreeSpace(recipient, byteCount, DiskSpace.HARD_LIMIT));
     }
 
-    private boolean canReceive(int recipient, long byteCount) {
-        return opener.canAddCopy(recipient) && hasFreeSpace(recipient, byteCount, DiskSpace.HARD_LIMIT);
-    }
-
-    private boolean hasFreeSpace(int recipient, long byteCount, double limit) {
-        return loads.getDiskSpace().getShardFreeBytes(recipient, limit) >= byteCount;
+    private boolean isAllowedRecipient(int chunk, int drainedShard, int recipient) {
+        PlacementRules.Rule rule = context.state().placementRules.findRule(chunk);
+        return context.state().membership.getStatus(recipient) == ShardStatus.SHARD_STATUS_ACTIVE
+                && (rule == null
+                        || rule.shards().contains(recipient)
+                        || getAllowedRecipients(context.state(), chunk, drainedShard)
+                                .contains(recipient));
     }
 
     private int findFreeChunk(int shard, int start) {

@@ -245,7 +245,7 @@ public final class Leader implements StateListener {
             return health.prober()
                     .submitCheck(
                             Queries.isRestartCheck(request),
-                            probed -> answerQuery(call, () -> () -> health.answerCheck(request, probed)));
+                            probed -> answerQuery(call, () -> health.createCheckTask(request, probed)));
         }
         answerQuery(call, () -> queries.createTask(request));
         return true;

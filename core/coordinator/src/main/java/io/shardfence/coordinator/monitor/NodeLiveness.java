@@ -7,12 +7,17 @@ import io.shardfence.protocol.wire.GroupHealth;
 import io.shardfence.protocol.wire.MemberHealth;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
+import io.shardfence.protocol.wire.ReplicaState;
 import io.shardfence.protocol.wire.ServerHeartbeat;
+import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.SilentServer;
+import io.shardfence.protocol.wire.Topology;
 import io.shardfence.protocol.wire.WaitingGroup;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -35,6 +40,7 @@ public final class NodeLiveness {
 
     private final Int2ObjectLinkedOpenHashMap<ReceivedHealth> healthByGroup = new Int2ObjectLinkedOpenHashMap<>();
 
+    private final IntSortedSet degradedGroups = new IntRBTreeSet();
     private final MassOutages massOutages = new MassOutages(this);
     private final UserLatencies userLatencies;
 
@@ -222,12 +228,22 @@ public final class NodeLiveness {
 
     /** Returns what the leader of {@code group} recently said of {@code node}, or an empty message. */
     public MemberHealth getMemberHealth(int group, int node) {
-        return Objects.requireNonNullElse(findGroupHealth(group), GroupHealth.getDefaultInstance())
-                .getMembersList()
-                .stream()
-                .filter(member -> member.getNode() == node)
-                .findFirst()
-                .orElse(MemberHealth.getDefaultInstance());
+        GroupHealth health = Objects.requireNonNullElse(findGroupHealth(group), GroupHealth.getDefaultInstance());
+        for (int index = 0; index < health.getMembersCount(); index++) {
+            if (health.getMembers(index).getNode() == node) {
+                return health.getMembers(index);
+            }
+        }
+        return MemberHealth.getDefaultInstance();
+    }
+
+    /** Returns the shards of {@code topology} whose latest health, however old, has a member that is being rebuilt or lacks a link. */
+    public List<ShardInfo> listDegradedShards(Topology topology) {
+        return degradedGroups
+                .subSet(0, topology.getShardsCount())
+                .intStream()
+                .mapToObj(topology::getShards)
+                .toList();
     }
 
     /** Describes at most {@code limit} replicas on live nodes that wait for peers before they may vote or answer. */
@@ -284,6 +300,23 @@ public final class NodeLiveness {
         GroupHealth held = findGroupHealth(health.getGroup());
         if (held == null || health.getTerm() >= held.getTerm()) {
             healthByGroup.put(health.getGroup(), new ReceivedHealth(health, scheduler.getNowMs()));
+            if (isDegraded(health)) {
+                degradedGroups.add(health.getGroup());
+            } else {
+                degradedGroups.remove(health.getGroup());
+            }
         }
+    }
+
+    private static boolean isDegraded(GroupHealth health) {
+        for (int index = 0; index < health.getMembersCount(); index++) {
+            MemberHealth member = health.getMembers(index);
+            if (member.getState() == ReplicaState.REPLICA_STATE_RECEIVING_SNAPSHOT
+                    || member.getUnlinkedS() != 0
+                    || member.getCutOffS() != 0) {
+                return true;
+            }
+        }
+        return false;
     }
 }

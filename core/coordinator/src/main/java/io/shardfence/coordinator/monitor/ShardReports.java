@@ -5,6 +5,9 @@ import io.shardfence.protocol.wire.ChunkSize;
 import io.shardfence.protocol.wire.ChunkSizes;
 import io.shardfence.protocol.wire.ShardReport;
 import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,6 +18,8 @@ public final class ShardReports {
 
     private final Scheduler scheduler;
     private final List<Entry> entries = new ArrayList<>();
+    /** By shard. Sums over all shards read these, because each report costs a cache miss. */
+    private final LongArrayList byteCounts = new LongArrayList();
     /** By node. A disconnection invalidates the node's leaderships by raising its count, without a scan of all shards. */
     private final Int2IntLinkedOpenHashMap disconnectCounts = new Int2IntLinkedOpenHashMap();
 
@@ -44,6 +49,7 @@ public final class ShardReports {
             return false;
         }
         entry.report = report;
+        byteCounts.set(report.getShard(), report.getByteCount());
         entry.leaderNode = node;
         entry.leaderDisconnectCount = disconnectCounts.get(node);
         entry.receivedMs = scheduler.getNowMs();
@@ -74,10 +80,39 @@ public final class ShardReports {
         return getEntry(shard).report;
     }
 
+    /** Returns the rows of the shard by {@link #getReport}. */
+    public long getByteCount(int shard) {
+        return shard < byteCounts.size() ? byteCounts.getLong(shard) : 0;
+    }
+
+    /** Returns the rows of the shards below {@code shardCount}. */
+    public long getTotalByteCount(int shardCount) {
+        long byteCount = 0;
+        for (int shard = 0; shard < shardCount; shard++) {
+            byteCount += getByteCount(shard);
+        }
+        return byteCount;
+    }
+
     /** Returns the node that recently reported as the shard's leader, or 0. */
     public int getLeaderNode(int shard) {
-        Entry entry = getEntry(shard);
-        boolean isCurrent = scheduler.getNowMs() - entry.receivedMs <= MAX_REPORT_AGE_MS
+        return getLeaderNode(getEntry(shard), scheduler.getNowMs());
+    }
+
+    /** Returns the shards below {@code shardCount} for which {@link #getLeaderNode} names a node. */
+    public IntList listLedShards(int shardCount) {
+        long nowMs = scheduler.getNowMs();
+        IntList shards = new IntArrayList(shardCount);
+        for (int shard = 0; shard < shardCount; shard++) {
+            if (getLeaderNode(getEntry(shard), nowMs) != 0) {
+                shards.add(shard);
+            }
+        }
+        return shards;
+    }
+
+    private int getLeaderNode(Entry entry, long nowMs) {
+        boolean isCurrent = nowMs - entry.receivedMs <= MAX_REPORT_AGE_MS
                 && entry.leaderDisconnectCount == disconnectCounts.get(entry.leaderNode);
         return isCurrent ? entry.leaderNode : 0;
     }
@@ -140,10 +175,11 @@ public final class ShardReports {
     }
 
     private static long getMaxChunkBytes(ChunkSizes sizes) {
-        return sizes.getLargestChunksList().stream()
-                .mapToLong(ChunkSize::getByteCount)
-                .max()
-                .orElse(sizes.getMaxOtherByteCount());
+        long maxByteCount = sizes.getLargestChunksCount() == 0 ? sizes.getMaxOtherByteCount() : 0;
+        for (int index = 0; index < sizes.getLargestChunksCount(); index++) {
+            maxByteCount = Math.max(maxByteCount, sizes.getLargestChunks(index).getByteCount());
+        }
+        return maxByteCount;
     }
 
     private static boolean isNewer(ShardReport report, ShardReport held) {
@@ -155,6 +191,7 @@ public final class ShardReports {
     private Entry getEntry(int shard) {
         while (entries.size() <= shard) {
             entries.add(new Entry());
+            byteCounts.add(0);
         }
         return entries.get(shard);
     }

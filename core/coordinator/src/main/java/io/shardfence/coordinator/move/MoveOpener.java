@@ -1,10 +1,9 @@
 package io.shardfence.coordinator.move;
 
-import java.util.function.IntPredicate;
-import io.shardfence.coordinator.state.ChunkMap;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.context.Proposer;
 import io.shardfence.coordinator.state.ActionResult;
+import io.shardfence.coordinator.state.ChunkMap;
 import io.shardfence.coordinator.state.Copy;
 import io.shardfence.protocol.wire.CoordinatorAction;
 import io.shardfence.protocol.wire.OpenMove;
@@ -12,6 +11,7 @@ import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** Proposes OpenMove, and accounts for the slots, chunks and load that the applied state does not show. */
@@ -91,7 +91,8 @@ public final class MoveOpener {
 
     /** Returns how many chunks of {@code chunkBytes} each one move may cover. */
     public int getMaxChunksPerMove(long chunkBytes) {
-        int maxCount = context.rules().getMaxChunksPerMove(context.state().map.getSpace().chunkCount());
+        int maxCount = context.rules()
+                .getMaxChunksPerMove(context.state().map.getSpace().chunkCount());
         return (int) Math.max(1, Math.min(maxCount, MAX_SHARED_MOVE_BYTES / Math.max(1, chunkBytes)));
     }
 

@@ -5,12 +5,16 @@ import io.shardfence.coordinator.context.ServerStates;
 import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.wire.GroupHealth;
+import io.shardfence.protocol.wire.NodeInfo;
+import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.ShardInfo;
+import io.shardfence.protocol.wire.Topology;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
-import java.util.List;
+import java.util.Collections;
 import java.util.Optional;
-import java.util.Set;
 
 /** Finds the shards that should receive no table files now, because a member that will return would miss them and be rebuilt. */
 public final class RecipientHealth {
@@ -39,13 +43,11 @@ public final class RecipientHealth {
         if (context.getNowMs() >= updateTimeMs) {
             updateTimeMs = context.getNowMs() + UPDATE_INTERVAL_MS;
             avoidedShards.clear();
-            List<ShardInfo> shards = context.state().getTopology().getShardsList();
-            if (shards.stream().anyMatch(this::sendsTables)) {
-                Set<Integer> lostServers = ServerStates.classifyServers(
-                                context, context.state().getTopology())
-                        .lost();
-                shards.stream()
-                        .filter(shard -> awaitsMember(shard, lostServers))
+            Topology topology = context.state().getTopology();
+            if (topology.getShardsList().stream().anyMatch(this::sendsTables)) {
+                addShardsOfAbsentServers(topology);
+                context.liveness().listDegradedShards(topology).stream()
+                        .filter(this::isRebuilding)
                         .forEach(shard -> avoidedShards.add(shard.getId()));
             }
         }
@@ -59,10 +61,24 @@ public final class RecipientHealth {
     }
 
     /** A lost server is given up, whether or not another can replace it. */
-    private boolean awaitsMember(ShardInfo shard, Set<Integer> lostServers) {
+    private void addShardsOfAbsentServers(Topology topology) {
+        IntSet absentServers = new IntLinkedOpenHashSet();
+        for (NodeInfo node : topology.getNodesList()) {
+            if (node.getRole() == NodeRole.NODE_ROLE_SERVER
+                    && !context.liveness().isReachable(node.getId())
+                    && !ServerStates.isLost(context, node.getId())) {
+                absentServers.add(node.getId());
+            }
+        }
+        for (int id = 0; id < topology.getShardsCount() && !absentServers.isEmpty(); id++) {
+            if (!Collections.disjoint(absentServers, topology.getShards(id).getReplicasList())) {
+                avoidedShards.add(id);
+            }
+        }
+    }
+
+    private boolean isRebuilding(ShardInfo shard) {
         GroupHealth health = context.liveness().findGroupHealth(shard.getId());
-        return shard.getReplicasList().stream()
-                        .anyMatch(node -> !context.liveness().isReachable(node) && !lostServers.contains(node))
-                || (health != null && health.getMembersList().stream().anyMatch(Groups::isRebuildAdvancing));
+        return health != null && health.getMembersList().stream().anyMatch(Groups::isRebuildAdvancing);
     }
 }

@@ -2,6 +2,7 @@ package io.shardfence.coordinator.move;
 
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.protocol.Topologies;
+import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.Topology;
 import it.unimi.dsi.fastutil.ints.Int2DoubleLinkedOpenHashMap;
 import java.util.function.IntToDoubleFunction;
@@ -24,10 +25,12 @@ final class ServerDeviations {
         Int2DoubleLinkedOpenHashMap rowBytes = new Int2DoubleLinkedOpenHashMap();
         Int2DoubleLinkedOpenHashMap shareBytes = new Int2DoubleLinkedOpenHashMap();
         for (int shard : context.state().membership.getActiveShards()) {
-            for (int server : topology.getShards(shard).getTargetReplicasList()) {
-                rowBytes.addTo(
-                        server, (double) context.reports().getReport(shard).getByteCount());
-                shareBytes.addTo(server, getShareBytes.applyAsDouble(shard));
+            ShardInfo info = topology.getShards(shard);
+            double byteCount = (double) context.reports().getByteCount(shard);
+            double share = getShareBytes.applyAsDouble(shard);
+            for (int index = 0; index < info.getTargetReplicasCount(); index++) {
+                rowBytes.addTo(info.getTargetReplicas(index), byteCount);
+                shareBytes.addTo(info.getTargetReplicas(index), share);
             }
         }
         IntToDoubleFunction disks = Topologies.getDiskWeights(topology);

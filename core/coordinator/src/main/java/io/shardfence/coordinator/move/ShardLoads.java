@@ -4,8 +4,8 @@ import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.monitor.NodeLiveness;
 import io.shardfence.coordinator.space.DiskSpace;
 import io.shardfence.coordinator.space.GrowthMonitor;
-import io.shardfence.coordinator.space.ShardWeights;
 import io.shardfence.coordinator.state.Copy;
+import io.shardfence.coordinator.state.Membership;
 import io.shardfence.protocol.wire.OpenMove;
 import io.shardfence.protocol.wire.ShardInfo;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
@@ -24,7 +24,7 @@ public final class ShardLoads {
     public static final long CHUNK_COST_BYTES = 64 << 10;
 
     /** A large cluster measures its disks less often, which keeps that work near 1% of the thread. */
-    private static final int MEASURED_NODES_PER_MS = 4;
+    private static final int MEASURED_NODES_PER_MS = 1;
 
     private final LeaderContext context;
     private final List<Projection> projections = new ArrayList<>();
@@ -83,16 +83,12 @@ public final class ShardLoads {
     }
 
     public void onTick() {
-        long totalBytes = 0;
-        int sharingCount = 0;
-        for (ShardInfo shard : context.state().getTopology().getShardsList()) {
-            totalBytes += context.reports().getReport(shard.getId()).getByteCount();
-            sharingCount += ShardWeights.sharesLoad(shard) ? 1 : 0;
-            if (shard.getRebalancing() || hasReplicaBacklog) {
-                roomExpectedUntilMs = context.getNowMs() + DiskSpace.RECLAIM_DELAY_MS;
-            }
+        Membership membership = context.state().membership;
+        if (hasReplicaBacklog || membership.getTransitionalShards().stream().anyMatch(ShardInfo::getRebalancing)) {
+            roomExpectedUntilMs = context.getNowMs() + DiskSpace.RECLAIM_DELAY_MS;
         }
-        meanBytes = totalBytes / Math.max(1, sharingCount);
+        meanBytes = context.getTotalByteCount()
+                / Math.max(1, membership.getLoadSharingShards().size());
         growth.onTick();
         if (context.getNowMs() >= nextDeviationCheckMs) {
             nextDeviationCheckMs = context.getNowMs() + NodeLiveness.HEARTBEAT_INTERVAL_MS;
@@ -156,7 +152,7 @@ public final class ShardLoads {
     }
 
     public long getOwnedLoad(int shard) {
-        return context.reports().getReport(shard).getByteCount()
+        return context.reports().getByteCount(shard)
                 + CHUNK_COST_BYTES * context.state().map.getChunkCount(shard);
     }
 

@@ -3,6 +3,7 @@ package io.shardfence.coordinator.placement;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.context.ServerStates;
 import io.shardfence.coordinator.space.DiskSpace;
+import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.ReplicaState;
 import io.shardfence.protocol.wire.ShardInfo;
@@ -14,7 +15,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -56,13 +56,12 @@ record PlacementSnapshot(
                         .collect(Collectors.toCollection(TreeSet::new)),
                 successorsByServer,
                 topology.getShardsList().stream()
-                        .filter(shard ->
-                                context.reports().getLeaderNode(shard.getId()) != 0 && !shard.getChangePaused())
+                        .filter(shard -> Topologies.isChangingReplicas(shard)
+                                && context.reports().getLeaderNode(shard.getId()) != 0
+                                && !shard.getChangePaused())
                         .flatMap(shard -> listReceivingServers(context, shard, servers))
                         .toList(),
-                IntStream.range(0, topology.getShardsCount())
-                        .mapToLong(shard -> context.reports().getReport(shard).getByteCount())
-                        .sum());
+                context.reports().getTotalByteCount(topology.getShardsCount()));
     }
 
     /** A change with a lost or dead target may never end, so its new replicas count only until they are usable. */

@@ -69,14 +69,14 @@ public record PlacementWarnings(LeaderContext context) {
     private Optional<String> describeSpread(FailureDomain kind) {
         List<String> examples = context.state().getTopology().getShardsList().stream()
                 .filter(shard -> shard.getStatus() != ShardStatus.SHARD_STATUS_RETIRED)
-                .flatMap(shard -> kind
-                        .findCritical(
+                .map(shard -> kind.findCritical(
                                 context.state().membership::getNode,
                                 shard.getChangePaused()
                                         ? Topologies.getPreviousReplicas(shard)
                                         : shard.getTargetReplicasList())
-                        .map(domain -> "shard " + shard.getId() + " has no quorum without " + domain)
-                        .stream())
+                        .map(domain -> "shard " + shard.getId() + " has no quorum without " + domain))
+                .filter(Optional::isPresent)
+                .map(Optional::orElseThrow)
                 .toList();
         return examples.stream()
                 .findFirst()

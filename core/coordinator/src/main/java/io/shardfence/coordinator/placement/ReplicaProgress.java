@@ -71,6 +71,9 @@ public final class ReplicaProgress {
         ServerStates servers =
                 ServerStates.classifyServers(context, context.state().getTopology());
         long remainingBytes = context.state().getTopology().getShardsList().stream()
+                .filter(shard -> Topologies.isChangingReplicas(shard)
+                        || repair.getDeferredTargets().containsKey(shard.getId())
+                        || servers.needsAnyReplacement(shard.getTargetReplicasList()))
                 .mapToLong(shard -> getRemainingBytes(shard, servers))
                 .sum();
         if (remainingBytes > 0) {
@@ -104,7 +107,7 @@ public final class ReplicaProgress {
     }
 
     private Stream<ShardInfo> listRunningChanges() {
-        return context.state().getTopology().getShardsList().stream()
+        return context.state().membership.getTransitionalShards().stream()
                 .filter(shard -> Topologies.isChangingReplicas(shard) && !shard.getChangePaused());
     }
 

@@ -196,7 +196,7 @@ public final class ReplicaRepair {
     }
 
     private Stream<ShardInfo> listChangingShards() {
-        return context.state().getTopology().getShardsList().stream().filter(Topologies::isChangingReplicas);
+        return context.state().membership.getTransitionalShards().stream().filter(Topologies::isChangingReplicas);
     }
 
     /** Starts a plan if one is due, and returns the latest finished plan if it is for the present inputs, or null. */
@@ -334,10 +334,7 @@ public final class ReplicaRepair {
     private ReplicaPlan.Inputs collectInputs() {
         Topology topology = context.state().getTopology();
         // A shard without a leader cannot change its members.
-        List<Integer> ledShards = topology.getShardsList().stream()
-                .filter(shard -> context.reports().getLeaderNode(shard.getId()) != 0)
-                .map(ShardInfo::getId)
-                .toList();
+        List<Integer> ledShards = context.reports().listLedShards(topology.getShardsCount());
         ServerStates servers = ServerStates.classifyServers(context, topology);
         return new ReplicaPlan.Inputs(
                 topology.getVersion(), servers, ledShards, unreachableReplicas.selectServersByShard(servers));

@@ -4,6 +4,7 @@ import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.context.OperationRates;
 import io.shardfence.coordinator.context.Proposer;
 import io.shardfence.coordinator.context.ServerStates;
+import io.shardfence.coordinator.state.Membership;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.CoordinatorAction;
 import io.shardfence.protocol.wire.GroupHealth;
@@ -51,11 +52,12 @@ public final class TopologyDriver {
                 .setExpectsNoHold(!context.state().holds.isHeld());
         ServerStates servers = ServerStates.classifyServers(context, topology);
         ReplicaMoveSupervisor supervisor = new ReplicaMoveSupervisor(context, servers);
-        topology.getShardsList()
-                .forEach(shard -> completeChange(shard)
-                        .or(() -> supervisor.reviseMove(shard))
-                        .or(() -> rates.updateLeaderWeight(shard))
-                        .ifPresent(update::addShards));
+        for (ShardInfo shard : topology.getShardsList()) {
+            Optional<ShardInfo> revised = Membership.isTransitional(shard)
+                    ? completeChange(shard).or(() -> supervisor.reviseMove(shard))
+                    : Optional.empty();
+            (revised.isPresent() ? revised : rates.updateLeaderWeight(shard)).ifPresent(update::addShards);
+        }
         List<NodeInfo> leftNodes = topology.getNodesList().stream()
                 .filter(node -> hasLeft(topology, node, servers))
                 .toList();

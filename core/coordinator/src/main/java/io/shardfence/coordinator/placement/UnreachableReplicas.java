@@ -46,7 +46,7 @@ final class UnreachableReplicas {
             Topology topology = context.state().getTopology();
             repairingShards.removeIf(shard -> !Topologies.isChangingReplicas(topology.getShards(shard)));
             serversByShard = new TreeMap<>();
-            for (ShardInfo shard : topology.getShardsList()) {
+            for (ShardInfo shard : context.liveness().listDegradedShards(topology)) {
                 if (repairingShards.size() < MAX_CONCURRENT_REPAIR_COUNT || repairingShards.contains(shard.getId())) {
                     findUnreachableServer(shard, servers).ifPresent(server -> {
                         serversByShard.put(shard.getId(), server);

@@ -49,14 +49,15 @@ public record BalancerQueries(
         }
         long remainingBytes =
                 copies.stream().mapToLong(TrackedCopy::getRemainingByteCount).sum();
-        long remainingMoveCount = copies.stream().mapToLong(tracked -> tracked.copy.getChunkCount()).sum();
+        long remainingMoveCount = copies.stream()
+                .mapToLong(tracked -> tracked.copy.getChunkCount())
+                .sum();
         if (hasUsefulMove) {
             for (Int2LongMap.Entry surplus : balancer.estimateSurplusLoads().int2LongEntrySet()) {
                 int shard = surplus.getIntKey();
                 double fraction = (double) surplus.getLongValue()
                         / (double) Math.max(surplus.getLongValue(), loads.getOwnedLoad(shard));
-                remainingBytes += (long)
-                        (fraction * (double) context.reports().getReport(shard).getByteCount());
+                remainingBytes += (long) (fraction * (double) context.reports().getByteCount(shard));
                 remainingMoveCount += Math.round(fraction * context.state().getChunkCount(shard));
             }
         }

@@ -15,16 +15,39 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * What one Raft group can do now.
- *
- * @param outage why the group serves nothing, or null
- */
-record GroupCondition(
-        int group,
-        List<MemberHealth> members,
-        List<Integer> commitWitnesses,
-        @Nullable String outage) {
+/** What one Raft group can do now. A query asks about every group several times in one step, so the counts are computed once. */
+final class GroupCondition {
+    private final int group;
+    private final List<MemberHealth> members;
+    private final List<Integer> commitWitnesses;
+    private final @Nullable String outage;
+    private final int voterCount;
+    private final boolean hasUnusableMember;
+    private final int spareCount;
+
+    /** {@code outage} is why the group serves nothing, or null. */
+    GroupCondition(int group, List<MemberHealth> members, List<Integer> commitWitnesses, @Nullable String outage) {
+        this.group = group;
+        this.members = members;
+        this.commitWitnesses = commitWitnesses;
+        this.outage = outage;
+        voterCount = countMembers(MemberHealth::getVoter);
+        hasUnusableMember = countMembers(GroupCondition::isUsable) < members.size();
+        spareCount = countSpareVoters();
+    }
+
+    int getGroup() {
+        return group;
+    }
+
+    List<MemberHealth> getMembers() {
+        return members;
+    }
+
+    List<Integer> getCommitWitnesses() {
+        return commitWitnesses;
+    }
+
     boolean isServing() {
         return outage == null;
     }
@@ -38,10 +61,13 @@ record GroupCondition(
     }
 
     int getVoterCount() {
-        return countMembers(MemberHealth::getVoter);
+        return voterCount;
     }
 
-    /** A status asks this about every shard several times, so it creates no stream. */
+    int getSpareCount() {
+        return spareCount;
+    }
+
     private int countMembers(Predicate<MemberHealth> predicate) {
         int count = 0;
         for (int index = 0; index < members.size(); index++) {
@@ -52,18 +78,18 @@ record GroupCondition(
 
     /** A member that is being rebuilt may complete a quorum, but is no spare, because it cannot lead. Nor is an
      * uncompared copy, because the loss of another replica could take the only right version of a row. */
-    int getSpareCount() {
-        int spareCount = getUsableCount() - Groups.getQuorumSize(getVoterCount());
-        if (spareCount > 0) {
-            spareCount = Math.max(0, spareCount - countMembers(GroupCondition::isUncomparedVoter));
+    private int countSpareVoters() {
+        int count = getUsableCount() - Groups.getQuorumSize(getVoterCount());
+        if (count > 0) {
+            count = Math.max(0, count - countMembers(GroupCondition::isUncomparedVoter));
         }
-        if (spareCount > 0
+        if (count > 0
                 && hasCutLink()
                 && !listVoters().stream().allMatch(voter -> hasQuorumWithout(List.of(voter), listVoters()))) {
             return 0;
         }
         int rebuildingCount = countMembers(GroupCondition::isRebuildingVoter);
-        return spareCount < 0 && getUsableCount() > 0 ? Math.min(0, spareCount + rebuildingCount) : spareCount;
+        return count < 0 && getUsableCount() > 0 ? Math.min(0, count + rebuildingCount) : count;
     }
 
     boolean hasUncomparedVoter() {
@@ -71,7 +97,7 @@ record GroupCondition(
     }
 
     boolean hasUnusableMember() {
-        return countMembers(GroupCondition::isUsable) < members.size();
+        return hasUnusableMember;
     }
 
     /** Returns whether a usable voter does not hear another, so that they could not elect each other. */

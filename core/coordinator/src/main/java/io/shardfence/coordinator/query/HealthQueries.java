@@ -28,18 +28,18 @@ import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Judges the groups, for {@code status} from the recent heartbeats, and for the checks from a round of probes. */
 public record HealthQueries(LeaderContext context, HealthProber prober) {
     private static final int MAX_LISTED_PROBLEM_COUNT = 100;
-    static final int SHARDS_PER_STEP = 512;
+    static final int SHARDS_PER_STEP = 256;
 
     /** A smaller coordinator group has no spare replica by its operator's choice, and holds no rows. */
     private static final int MIN_REDUNDANT_VOTER_COUNT = 3;
@@ -50,24 +50,25 @@ public record HealthQueries(LeaderContext context, HealthProber prober) {
             ReplicaState.REPLICA_STATE_DISK_FULL,
             ReplicaState.REPLICA_STATE_SHUTTING_DOWN);
 
-    /** Returns a task that assesses the shards in steps, and continues with the task that {@code next} creates from them. */
-    QueryTask assessShards(Function<List<GroupCondition>, QueryTask> next) {
+    /**
+     * Returns a task that passes every shard to {@code visitor} in steps, also those that are added meanwhile. It continues with the task
+     * of {@code next}, in the same step only in a small cluster.
+     */
+    QueryTask visitShards(Consumer<ShardInfo> visitor, Supplier<QueryTask> next) {
         return new QueryTask() {
-            private final List<GroupCondition> conditions = new ArrayList<>();
+            private int visitedCount;
             private @Nullable QueryTask nextTask;
 
             @Override
             public AdminReply.@Nullable Builder runStep() {
                 List<ShardInfo> shards = context.state().getTopology().getShardsList();
-                // Shards that were added after an earlier step are assessed too.
-                int end = Math.min(shards.size(), conditions.size() + SHARDS_PER_STEP);
-                while (conditions.size() < end) {
-                    conditions.add(assessRecently(shards.get(conditions.size())));
-                }
-                if (end < shards.size()) {
+                int start = visitedCount;
+                visitedCount = Math.min(shards.size(), start + SHARDS_PER_STEP);
+                shards.subList(start, visitedCount).forEach(visitor);
+                if (visitedCount > start && shards.size() > SHARDS_PER_STEP) {
                     return null;
                 }
-                nextTask = nextTask == null ? next.apply(conditions) : nextTask;
+                nextTask = nextTask == null ? next.get() : nextTask;
                 return nextTask.runStep();
             }
         };
@@ -86,26 +87,43 @@ public record HealthQueries(LeaderContext context, HealthProber prober) {
                 .toList();
     }
 
-    public AdminReply.Builder answerCheck(AdminRequest request, Map<Integer, GroupHealth> probed) {
-        List<GroupCondition> groups = IntStream.concat(
-                        IntStream.of(Groups.COORDINATOR),
-                        IntStream.range(0, context.state().getTopology().getShardsCount()))
-                .mapToObj(group -> assessGroup(group, probed.get(group)))
-                .toList();
+    public QueryTask createCheckTask(AdminRequest request, Map<Integer, GroupHealth> probed) {
         if (request.hasCanRestartDomain()) {
-            return checkRestart(request.getCanRestartDomain(), groups);
+            return checkRestart(request.getCanRestartDomain(), probed);
+        } else if (request.hasCanRestart()) {
+            return checkRestart(request.getCanRestart().getNode(), probed);
         }
-        return request.hasCanRestart()
-                ? checkRestart(request.getCanRestart().getNode(), groups)
-                : AdminReply.newBuilder()
-                        .setClusterHealth(
-                                checkHealth(groups, request.getClusterHealth().getStrict())
-                                        .addAllRowArchives(listRowArchives()));
+        List<GroupCondition> groups = new ArrayList<>();
+        CriticalZones zones = new CriticalZones(context);
+        return visitProbedGroups(
+                probed,
+                group -> {
+                    groups.add(group);
+                    addCriticalZones(zones, group);
+                },
+                () -> AdminReply.newBuilder()
+                        .setClusterHealth(checkHealth(
+                                        groups,
+                                        zones,
+                                        request.getClusterHealth().getStrict())
+                                .addAllRowArchives(listRowArchives())));
     }
 
-    CheckReply.Builder checkHealth(List<GroupCondition> groups, boolean isStrict) {
+    void addCriticalZones(CriticalZones zones, GroupCondition group) {
+        if (!isRetired(group)) {
+            zones.addGroup(group);
+        }
+    }
+
+    private QueryTask visitProbedGroups(
+            Map<Integer, GroupHealth> probed, Consumer<GroupCondition> visitor, QueryTask next) {
+        visitor.accept(assessGroup(Groups.COORDINATOR, probed.get(Groups.COORDINATOR)));
+        return visitShards(shard -> visitor.accept(assessGroup(shard.getId(), probed.get(shard.getId()))), () -> next);
+    }
+
+    CheckReply.Builder checkHealth(List<GroupCondition> groups, CriticalZones zones, boolean isStrict) {
         HealthWarnings warnings = createWarnings(groups);
-        List<String> strictFailures = warnings.describeStrictFailures();
+        List<String> strictFailures = warnings.describeStrictFailures(zones);
         CheckReply.Builder reply = checkSpareReplicas(groups);
         if (isStrict && reply.getOk() && !strictFailures.isEmpty()) {
             reply.setOk(false).setSummary(String.join("; ", strictFailures));
@@ -155,15 +173,15 @@ public record HealthQueries(LeaderContext context, HealthProber prober) {
 
     /** A member that a replica move adds or has removed impairs nothing while the other members leave a spare replica. */
     boolean isImpaired(GroupCondition group) {
-        if (group.group() == Groups.COORDINATOR || group.getSpareCount() < 1) {
+        if (group.getGroup() == Groups.COORDINATOR || group.getSpareCount() < 1) {
             return !group.isAvailable()
                     || group.hasUnusableMember()
                     || group.hasCutLink()
                     || group.hasUncomparedVoter();
         }
-        ShardInfo shard = context.state().getTopology().getShards(group.group());
+        ShardInfo shard = context.state().getTopology().getShards(group.getGroup());
         return group.hasUnusableMember()
-                && group.members().stream()
+                && group.getMembers().stream()
                         .anyMatch(member ->
                                 member.getState() != ReplicaState.REPLICA_STATE_USABLE && !isInTransit(shard, member));
     }
@@ -178,52 +196,59 @@ public record HealthQueries(LeaderContext context, HealthProber prober) {
 
     /** A retired shard holds no row. Unless it is a witness shard, it matters only that it can answer stale routes and snapshots. */
     boolean isRetired(GroupCondition group) {
-        return group.group() != Groups.COORDINATOR
-                && !context.getWitnesses().getShards().contains(group.group())
-                && context.state().membership.getStatus(group.group()) == ShardStatus.SHARD_STATUS_RETIRED;
+        return group.getGroup() != Groups.COORDINATOR
+                && context.state().membership.getStatus(group.getGroup()) == ShardStatus.SHARD_STATUS_RETIRED
+                && !context.getWitnesses().getShards().contains(group.getGroup());
     }
 
     private int getRequiredSpareCount(GroupCondition group) {
         boolean isSmallCoordinatorGroup =
-                group.group() == Groups.COORDINATOR && group.listVoters().size() < MIN_REDUNDANT_VOTER_COUNT;
+                group.getGroup() == Groups.COORDINATOR && group.listVoters().size() < MIN_REDUNDANT_VOTER_COUNT;
         return isSmallCoordinatorGroup || isRetired(group) ? 0 : 1;
     }
 
-    private AdminReply.Builder checkRestart(String name, List<GroupCondition> groups) {
-        Optional<NodeInfo> node = context.state().getTopology().getNodesList().stream()
-                .filter(candidate -> candidate.getName().equals(name))
-                .findFirst();
-        if (node.isEmpty()) {
-            return AdminReply.newBuilder().setError(Outcomes.createNotFound("the cluster has no node " + name));
-        }
-        return AdminReply.newBuilder().setCanRestart(checkQuorums(List.of(node.get()), name, groups));
+    private QueryTask checkRestart(String name, Map<Integer, GroupHealth> probed) {
+        NodeInfo node = context.state().membership.findNode(name);
+        return node == null
+                ? () -> AdminReply.newBuilder().setError(Outcomes.createNotFound("the cluster has no node " + name))
+                : checkQuorums(List.of(node), name, probed, AdminReply.newBuilder()::setCanRestart);
     }
 
-    private AdminReply.Builder checkRestart(CanRestartDomainQuery query, List<GroupCondition> groups) {
+    private QueryTask checkRestart(CanRestartDomainQuery query, Map<Integer, GroupHealth> probed) {
         NamedDomain domain = NamedDomain.selectDomain(query.getZone(), query.getHost());
         List<NodeInfo> nodes = domain.listNodes(context.state().getTopology());
         return nodes.isEmpty()
-                ? AdminReply.newBuilder().setError(Outcomes.createNotFound("the cluster has no node in " + domain))
-                : AdminReply.newBuilder()
-                        .setCanRestartDomain(checkQuorums(
-                                nodes,
-                                domain + " (" + nodes.size() + (nodes.size() == 1 ? " node)" : " nodes)"),
-                                groups));
+                ? () -> AdminReply.newBuilder()
+                        .setError(Outcomes.createNotFound("the cluster has no node in " + domain))
+                : checkQuorums(
+                        nodes,
+                        domain + " (" + nodes.size() + (nodes.size() == 1 ? " node)" : " nodes)"),
+                        probed,
+                        AdminReply.newBuilder()::setCanRestartDomain);
     }
 
-    private CheckReply.Builder checkQuorums(
-            List<NodeInfo> stoppedNodes, String description, List<GroupCondition> groups) {
+    private QueryTask checkQuorums(
+            List<NodeInfo> stoppedNodes,
+            String description,
+            Map<Integer, GroupHealth> probed,
+            Function<CheckReply.Builder, AdminReply.Builder> wrapReply) {
         Set<Integer> ids = stoppedNodes.stream().map(NodeInfo::getId).collect(Collectors.toCollection(TreeSet::new));
-        List<GroupCondition> failing = groups.stream()
-                .filter(group -> !group.keepsQuorumWithout(ids, listTargetVoters(group.group()))
-                        || !group.keepsCommitWitnessWithout(ids, context.liveness()::isReachable))
-                .toList();
-        return createReply(failing)
-                .setSummary(
-                        failing.isEmpty()
-                                ? "every group keeps a usable quorum without " + description
-                                : failing.size() + " of " + groups.size()
-                                        + " groups would have no usable quorum without " + description);
+        List<GroupCondition> failing = new ArrayList<>();
+        return visitProbedGroups(
+                probed,
+                group -> {
+                    if (!group.keepsQuorumWithout(ids, listTargetVoters(group.getGroup()))
+                            || !group.keepsCommitWitnessWithout(ids, context.liveness()::isReachable)) {
+                        failing.add(group);
+                    }
+                },
+                () -> wrapReply.apply(createReply(failing)
+                        .setSummary(
+                                failing.isEmpty()
+                                        ? "every group keeps a usable quorum without " + description
+                                        : failing.size() + " of "
+                                                + (context.state().getTopology().getShardsCount() + 1)
+                                                + " groups would have no usable quorum without " + description)));
     }
 
     private CheckReply.Builder createReply(List<GroupCondition> failing) {
@@ -233,7 +258,7 @@ public record HealthQueries(LeaderContext context, HealthProber prober) {
                 .setProblemCount(failing.size());
     }
 
-    private GroupCondition assessRecently(ShardInfo shard) {
+    GroupCondition assessRecently(ShardInfo shard) {
         int id = shard.getId();
         int leaderNode = context.reports().getLeaderNode(id);
         GroupHealth recent = context.liveness().findGroupHealth(id);

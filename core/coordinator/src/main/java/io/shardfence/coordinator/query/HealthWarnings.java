@@ -11,12 +11,9 @@ import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 
 /** Describes the risks that remain while every group has a spare replica. {@code groups} includes the coordinators. */
 record HealthWarnings(LeaderContext context, List<GroupCondition> groups) {
@@ -29,7 +26,7 @@ record HealthWarnings(LeaderContext context, List<GroupCondition> groups) {
         describeLostQuorums().ifPresent(warnings::add);
         List<String> lostShards = groups.stream()
                 .filter(this::hasOnlyLostVoters)
-                .map(group -> Groups.formatName(group.group()))
+                .map(group -> Groups.formatName(group.getGroup()))
                 .toList();
         if (!lostShards.isEmpty()) {
             warnings.add("every voter of " + joinNames(lostShards)
@@ -77,8 +74,9 @@ record HealthWarnings(LeaderContext context, List<GroupCondition> groups) {
     /** It names every range, however many, because each must be imported. */
     private Optional<String> describeIncompleteRanges() {
         List<String> ranges = groups.stream()
-                .filter(group -> group.group() != Groups.COORDINATOR)
-                .map(group -> context.reports().getReport(group.group()).getIncompletePositionsList())
+                .filter(group -> group.getGroup() != Groups.COORDINATOR)
+                .map(group -> context.reports().getReport(group.getGroup()).getIncompletePositionsList())
+                .filter(positions -> !positions.isEmpty())
                 .flatMap(positions -> Positions.formatRanges(positions).stream())
                 .toList();
         return ranges.isEmpty()
@@ -93,14 +91,16 @@ record HealthWarnings(LeaderContext context, List<GroupCondition> groups) {
         List<String> shards = new ArrayList<>();
         Set<Integer> silentServers = new TreeSet<>();
         for (GroupCondition group : groups) {
+            if (group.isAvailable()) {
+                continue;
+            }
             List<Integer> voters = group.listVoters();
             List<Integer> silentVoters = voters.stream()
                     .filter(node -> !context.liveness().isReachable(node))
                     .toList();
-            if (!group.isAvailable()
-                    && !hasOnlyLostVoters(group)
+            if (!hasOnlyLostVoters(group)
                     && voters.size() - silentVoters.size() < Groups.getQuorumSize(voters.size())) {
-                shards.add(Groups.formatName(group.group()));
+                shards.add(Groups.formatName(group.getGroup()));
                 silentServers.addAll(silentVoters);
             }
         }
@@ -114,7 +114,7 @@ record HealthWarnings(LeaderContext context, List<GroupCondition> groups) {
     }
 
     /** Returns the reasons for which only a strict check fails. */
-    List<String> describeStrictFailures() {
+    List<String> describeStrictFailures(CriticalZones zones) {
         List<String> failures = new ArrayList<>();
         List<String> downNodes = context.state().getTopology().getNodesList().stream()
                 .filter(node -> !context.liveness().isReachable(node.getId()))
@@ -123,12 +123,7 @@ record HealthWarnings(LeaderContext context, List<GroupCondition> groups) {
         if (!downNodes.isEmpty()) {
             failures.add(joinNames(downNodes) + (downNodes.size() == 1 ? " is down" : " are down"));
         }
-        Map<String, List<String>> groupsByZone = new TreeMap<>();
-        groups.forEach(group -> listCriticalZones(group)
-                .forEach(zone -> groupsByZone
-                        .computeIfAbsent(zone, unused -> new ArrayList<>())
-                        .add(Groups.formatName(group.group()))));
-        groupsByZone.entrySet().stream()
+        zones.getGroupsByZone().entrySet().stream()
                 .limit(MAX_LISTED_NAME_COUNT)
                 .forEach(zone -> failures.add("the loss of zone " + zone.getKey() + " would take the quorum of "
                         + joinNames(zone.getValue())));
@@ -143,24 +138,18 @@ record HealthWarnings(LeaderContext context, List<GroupCondition> groups) {
                         + " power cut that one machine does not survive needs an operator");
     }
 
-    int countZoneDependentGroups() {
-        return (int) groups.stream()
-                .filter(group -> !listCriticalZones(group).isEmpty())
-                .count();
-    }
-
     /** A shard whose leader has sent no heartbeat yet is not judged. */
     List<Integer> listUnwitnessedShards() {
         if (!hasServersForWitnesses()) {
             return List.of();
         }
         return groups.stream()
-                .filter(group -> group.group() != Groups.COORDINATOR
+                .filter(group -> group.getGroup() != Groups.COORDINATOR
                         && group.isServing()
-                        && group.commitWitnesses().isEmpty()
+                        && group.getCommitWitnesses().isEmpty()
                         && group.getVoterCount() == WITNESSED_REPLICA_COUNT
-                        && context.liveness().findGroupHealth(group.group()) != null)
-                .map(GroupCondition::group)
+                        && context.liveness().findGroupHealth(group.getGroup()) != null)
+                .map(GroupCondition::getGroup)
                 .toList();
     }
 
@@ -168,21 +157,6 @@ record HealthWarnings(LeaderContext context, List<GroupCondition> groups) {
         return Membership.getMembers(context.state().getTopology(), NodeRole.NODE_ROLE_SERVER)
                         .size()
                 >= MIN_WITNESSED_SERVER_COUNT;
-    }
-
-    /** Nodes without a zone form none. */
-    private List<String> listCriticalZones(GroupCondition group) {
-        Map<String, Set<Integer>> nodesByZone = new TreeMap<>();
-        Stream.concat(group.listVoters().stream(), group.commitWitnesses().stream())
-                .map(node -> context.state().membership.findNode(node))
-                .filter(node -> node != null && !node.getZone().isEmpty())
-                .forEach(node -> nodesByZone
-                        .computeIfAbsent(node.getZone(), unused -> new TreeSet<>())
-                        .add(node.getId()));
-        nodesByZone
-                .values()
-                .removeIf(nodes -> !group.isAvailable() || group.servesWithout(nodes, context.liveness()::isReachable));
-        return List.copyOf(nodesByZone.keySet());
     }
 
     private static String joinNames(List<String> names) {

@@ -96,7 +96,8 @@ public record StatusQueries(
      */
     QueryTask createStatusTask() {
         StatusReply.Builder status = StatusReply.newBuilder();
-        return health.assessShards(shards -> {
+        List<GroupCondition> shards = new ArrayList<>();
+        return health.visitShards(shard -> shards.add(health.assessRecently(shard)), () -> {
             Iterator<Runnable> parts = List.<Runnable>of(
                             () -> status.addAllPlacementWarnings(new PlacementWarnings(context).describeWarnings()),
                             () -> status.setScrub(new ScrubQueries(context).describeScrub()))
@@ -115,15 +116,17 @@ public record StatusQueries(
 
     QueryTask createShardsTask() {
         List<ShardSummary> summaries = new ArrayList<>();
-        return health.assessShards(conditions -> () -> {
-            int end = Math.min(conditions.size(), summaries.size() + HealthQueries.SHARDS_PER_STEP);
-            for (int shard = summaries.size(); shard < end; shard++) {
-                summaries.add(describeShard(context.state().getTopology().getShards(shard), conditions.get(shard)));
-            }
-            return end < conditions.size()
-                    ? null
-                    : AdminReply.newBuilder().setShards(describeShards(conditions, summaries));
-        });
+        List<GroupCondition> groups = new ArrayList<>(List.of(health.assessCoordinators()));
+        CriticalZones zones = new CriticalZones(context);
+        zones.addGroup(groups.get(0));
+        return health.visitShards(
+                shard -> {
+                    GroupCondition condition = health.assessRecently(shard);
+                    groups.add(condition);
+                    health.addCriticalZones(zones, condition);
+                    summaries.add(describeShard(shard, condition));
+                },
+                () -> () -> AdminReply.newBuilder().setShards(describeShards(groups, zones, summaries)));
     }
 
     private StatusReply describeStatus(List<GroupCondition> shards) {
@@ -185,15 +188,14 @@ public record StatusQueries(
         return status.build();
     }
 
-    private ShardsReply describeShards(List<GroupCondition> conditions, List<ShardSummary> summaries) {
+    /** The first of {@code groups} is that of the coordinators. */
+    private ShardsReply describeShards(List<GroupCondition> groups, CriticalZones zones, List<ShardSummary> summaries) {
         Topology topology = context.state().getTopology();
         ShardsReply.Builder reply = ShardsReply.newBuilder()
-                .setSpareCoordinatorCount(health.assessCoordinators().getSpareCount())
+                .setSpareCoordinatorCount(groups.get(0).getSpareCount())
                 .addAllShards(summaries);
-        List<GroupCondition> groups = Stream.concat(Stream.of(health.assessCoordinators()), conditions.stream())
-                .toList();
-        reply.setHealth(health.checkHealth(groups, false))
-                .setZoneDependentGroupCount(health.createWarnings(groups).countZoneDependentGroups());
+        reply.setHealth(health.checkHealth(groups, zones, false))
+                .setZoneDependentGroupCount(zones.getDependentGroupCount());
         Int2IntLinkedOpenHashMap replicaCounts = new Int2IntLinkedOpenHashMap();
         for (ShardInfo shard : topology.getShardsList()) {
             shard.getReplicasList().forEach(node -> replicaCounts.addTo(node, 1));
@@ -318,7 +320,7 @@ public record StatusQueries(
     }
 
     private Optional<String> explainBlockedFormation() {
-        return context.state().getTopology().getShardsList().stream()
+        return context.state().membership.getTransitionalShards().stream()
                 .filter(shard -> shard.getStatus() == ShardStatus.SHARD_STATUS_FORMING)
                 .flatMap(shard -> explainBlockedFormation(shard).stream())
                 .findFirst();
@@ -349,7 +351,7 @@ public record StatusQueries(
                 .setByteCount(context.reports().getReport(id).getByteCount())
                 .addAllReplicas(
                         shard.getReplicasList().stream().map(this::getNodeName).toList())
-                .addAllCommitWitnesses(condition.commitWitnesses().stream()
+                .addAllCommitWitnesses(condition.getCommitWitnesses().stream()
                         .map(this::getNodeName)
                         .toList())
                 .setLiveReplicaCount(condition.getUsableCount())

@@ -46,7 +46,8 @@ public final class DiskSizes {
         Map<Disk, List<Integer>> serversByDisk = groupServersByDisk();
         shrinkages.keySet().retainAll(serversByDisk.keySet());
         if (context.state().getMovesInFlight() > 0
-                || topology.getShardsList().stream().anyMatch(Topologies::isChangingReplicas)) {
+                || context.state().membership.getTransitionalShards().stream()
+                        .anyMatch(Topologies::isChangingReplicas)) {
             shrinkages.clear();
         }
         Map<Integer, DiskSize> recorded = new LinkedHashMap<>();

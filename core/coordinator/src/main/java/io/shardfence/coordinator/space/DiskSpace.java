@@ -70,12 +70,13 @@ public final class DiskSpace {
         rowBytesByShard = new long[topology.getShardsCount()];
         for (ShardInfo shard : topology.getShardsList()) {
             rowBytesByShard[shard.getId()] =
-                    context.reports().getReport(shard.getId()).getByteCount()
-                            + getIncomingBytes.applyAsLong(shard.getId());
-            shard.getReplicasList().forEach(node -> getServer(node).shards.add(shard));
+                    context.reports().getByteCount(shard.getId()) + getIncomingBytes.applyAsLong(shard.getId());
+            for (int index = 0; index < shard.getReplicasCount(); index++) {
+                getServer(shard.getReplicas(index)).shards.add(shard);
+            }
         }
         topology.getNodesList().forEach(node -> measureServer(context, node.getId()));
-        for (ShardInfo shard : topology.getShardsList()) {
+        for (ShardInfo shard : context.state().membership.getTransitionalShards()) {
             if (shard.hasPlannedMove()) {
                 Server recipient = getServer(shard.getPlannedMove().getToNode());
                 recipient.shards.add(shard);
@@ -178,6 +179,15 @@ public final class DiskSpace {
     /** Returns the rows for which the shard's fullest replica has room. A lost server would block moves for ever, so it does not count. */
     public long getShardFreeBytes(int shard, double limit) {
         return shard < topology.getShardsCount() ? computeShardFreeBytes(shard, server -> limit) : Long.MAX_VALUE;
+    }
+
+    /** Returns a lower bound on {@link #getShardFreeBytes} of every shard, without visiting the shards. */
+    public long getMinShardFreeBytes(double limit) {
+        long roomBytes = Long.MAX_VALUE;
+        for (NodeInfo node : topology.getNodesList()) {
+            roomBytes = Math.min(roomBytes, getServerFreeBytes(node.getId(), limit));
+        }
+        return (long) ((double) roomBytes / ratios.getMedianRatio());
     }
 
     /**

@@ -36,8 +36,8 @@ public final class GrowthMonitor {
         long totalGrowth = 0;
         long maxGrowth = 0;
         for (int shard = 0; shard < older.byteCounts().size(); shard++) {
-            long growth = context.reports().getReport(shard).getByteCount()
-                    - older.byteCounts().getLong(shard);
+            long growth =
+                    context.reports().getByteCount(shard) - older.byteCounts().getLong(shard);
             totalGrowth += growth;
             if (context.state().getChunkCount(shard) == older.chunkCounts().getInt(shard)) {
                 maxGrowth = Math.max(maxGrowth, Math.abs(growth));
@@ -53,7 +53,7 @@ public final class GrowthMonitor {
         return new Sample(
                 context.getNowMs(),
                 LongArrayList.toList(IntStream.range(0, shardCount)
-                        .mapToLong(shard -> context.reports().getReport(shard).getByteCount())),
+                        .mapToLong(shard -> context.reports().getByteCount(shard))),
                 IntArrayList.toList(IntStream.range(0, shardCount).map(context.state()::getChunkCount)));
     }
 }

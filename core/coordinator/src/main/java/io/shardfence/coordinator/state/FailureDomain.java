@@ -2,6 +2,7 @@ package io.shardfence.coordinator.state;
 
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.NodeInfo;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -24,9 +25,11 @@ public enum FailureDomain {
 
     /** Describes the domain of this kind without which {@code replicas} have no quorum, such as "zone a". */
     public Optional<String> findCritical(IntFunction<NodeInfo> getNode, List<Integer> replicas) {
-        return Topologies.findCriticalDomain(replicas.stream()
-                        .map(node -> getName(getNode.apply(node)))
-                        .toList())
+        List<String> domains = new ArrayList<>(replicas.size());
+        for (int node : replicas) {
+            domains.add(getName(getNode.apply(node)));
+        }
+        return Topologies.findCriticalDomain(domains)
                 .map(domain -> name().toLowerCase(Locale.ROOT) + " " + (domain.isEmpty() ? "(unnamed)" : domain));
     }
 

@@ -145,7 +145,7 @@ public final class HoldActions {
         if (action.hasCoordinatorsSettled()) {
             // A paused replica move counts too, because its shard may not have logged the pause yet.
             hold.setMembersUnchanged(action.getCoordinatorsSettled()
-                    && state.getTopology().getShardsList().stream()
+                    && state.membership.getTransitionalShards().stream()
                             .noneMatch(shard -> shard.getStatus() == ShardStatus.SHARD_STATUS_FORMING
                                     || Topologies.isChangingReplicas(shard)));
         }

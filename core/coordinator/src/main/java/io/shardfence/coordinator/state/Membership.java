@@ -16,6 +16,9 @@ import io.shardfence.protocol.wire.ShardStatus;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.protocol.wire.UpdateTopology;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntLists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -29,7 +32,9 @@ public final class Membership {
     private final Int2ObjectLinkedOpenHashMap<NodeInfo> nodesById = new Int2ObjectLinkedOpenHashMap<>();
     private final RecentTopologies recentTopologies = new RecentTopologies();
     private Topology topology;
-    private List<Integer> activeShards = List.of();
+    private IntList activeShards = IntList.of();
+    private IntList loadSharingShards = IntList.of();
+    private List<ShardInfo> transitionalShards = List.of();
     private LegacyPlacement legacyPlacement = LegacyPlacement.getDefaultInstance();
     private long legacyPlacementVersion;
     private int lastNodeId;
@@ -77,8 +82,18 @@ public final class Membership {
         return topology.getShards(shard).getStatus();
     }
 
-    public List<Integer> getActiveShards() {
+    public IntList getActiveShards() {
         return activeShards;
+    }
+
+    /** Returns the shards that are active or forming. */
+    public IntList getLoadSharingShards() {
+        return loadSharingShards;
+    }
+
+    /** Returns the shards that are forming, or have a planned or begun change of replicas. Periodic work visits only these. */
+    public List<ShardInfo> getTransitionalShards() {
+        return transitionalShards;
     }
 
     /** Returns the topology version at which the set of the shard's target replicas last changed, or its change was paused. */
@@ -284,9 +299,33 @@ public final class Membership {
         while (placementVersions.size() < topology.getShardsCount()) {
             placementVersions.add(topology.getVersion());
         }
-        activeShards = topology.getShardsList().stream()
-                .filter(shard -> shard.getStatus() == ShardStatus.SHARD_STATUS_ACTIVE)
-                .map(ShardInfo::getId)
-                .toList();
+        IntList active = new IntArrayList();
+        IntList loadSharing = new IntArrayList();
+        List<ShardInfo> transitional = new ArrayList<>();
+        for (ShardInfo shard : topology.getShardsList()) {
+            boolean isActive = shard.getStatus() == ShardStatus.SHARD_STATUS_ACTIVE;
+            if (isActive) {
+                active.add(shard.getId());
+            }
+            if (isActive || shard.getStatus() == ShardStatus.SHARD_STATUS_FORMING) {
+                loadSharing.add(shard.getId());
+            }
+            if (isTransitional(shard)) {
+                transitional.add(shard);
+            }
+        }
+        activeShards = IntLists.unmodifiable(active);
+        loadSharingShards = IntLists.unmodifiable(loadSharing);
+        transitionalShards = List.copyOf(transitional);
+    }
+
+    /** Returns whether {@code shard} is among {@link #getTransitionalShards}. */
+    public static boolean isTransitional(ShardInfo shard) {
+        return shard.getStatus() == ShardStatus.SHARD_STATUS_FORMING
+                || Topologies.isChangingReplicas(shard)
+                || shard.hasPlannedMove()
+                || shard.getRebalancing()
+                || shard.getChangePaused()
+                || shard.getCancelsChange();
     }
 }

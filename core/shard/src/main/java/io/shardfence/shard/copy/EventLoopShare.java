@@ -57,7 +57,8 @@ public final class EventLoopShare {
     long requestDelayMs() {
         long nowUs = scheduler.getNowUs();
         if (nowUs >= waitDeadlineUs) {
-            exemptUntilUs = nowUs + (long) (MAX_WAIT_US * Math.min(1, (double) latencyBudgetUs.getAsLong() / FULL_SHARE_BUDGET_US));
+            exemptUntilUs = nowUs
+                    + (long) (MAX_WAIT_US * Math.min(1, (double) latencyBudgetUs.getAsLong() / FULL_SHARE_BUDGET_US));
             // The next charge sets the rate again.
             bucket.setRate(Double.POSITIVE_INFINITY);
         }

@@ -3,9 +3,9 @@ package io.shardfence.shard.copy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import org.junit.jupiter.api.Test;
 import io.shardfence.fakes.FakeScheduler;
 import io.shardfence.transfer.Pacer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
