@@ -10,14 +10,18 @@ import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.ShardReport;
 import io.shardfence.protocol.wire.ShardStatus;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 
 /** Sends each shard its complete list whenever that changes, and resends it until a report acknowledges it. */
 public final class DirectiveSender {
@@ -31,6 +35,8 @@ public final class DirectiveSender {
     /** A new term or an aborted job changes hundreds of lists, and a stop must not wait for all of them. */
     private static final int MAX_LISTS_PER_TURN = 32;
 
+    /** The longest that a stop or abort postpones the other lists. They then get at least as long without that. */
+    private static final long MAX_DEFERRAL_MS = 100;
     /** A slow leader sees every list unacknowledged, and must not answer that with a message to every replica of the cluster. */
     private static final int MAX_RESENDS_PER_TICK = 32;
 
@@ -40,11 +46,15 @@ public final class DirectiveSender {
     private final long checksumMarker;
     private final List<Channel> channels = new ArrayList<>();
     private final IntLinkedOpenHashSet changedShards = new IntLinkedOpenHashSet();
+    /** Those of {@link #changedShards} for whose lists a stop or a user waits, in the order of sending. */
+    private final IntLinkedOpenHashSet urgentShards = new IntLinkedOpenHashSet();
     /** Their lists only drop closed moves, so they wait for another change or the next tick, which saves a log entry. */
     private final IntLinkedOpenHashSet lazyShards = new IntLinkedOpenHashSet();
 
     private final IntLinkedOpenHashSet unacknowledgedShards = new IntLinkedOpenHashSet();
     private double roundTripMs = INITIAL_ROUND_TRIP_MS;
+    private BooleanSupplier isCommandWaiting = () -> false;
+    private long deferralEndMs = Long.MIN_VALUE;
     private boolean continuationScheduled;
     private boolean closed;
 
@@ -79,7 +89,7 @@ public final class DirectiveSender {
             markChanged(shard);
             if (tracked.copy.isCommitted()) {
                 // Drains and frozen chunks wait for these lists.
-                changedShards.addAndMoveToFirst(shard);
+                urgentShards.addAndMoveToFirst(shard);
             }
         }
     }
@@ -91,6 +101,8 @@ public final class DirectiveSender {
             }
             if (tracked.copy.isCommitted()) {
                 lazyShards.add(shard);
+            } else if (tracked.freezeDirected && shard == tracked.copy.getDonor()) {
+                markUnfrozen(shard);
             } else {
                 markChanged(shard);
             }
@@ -104,19 +116,49 @@ public final class DirectiveSender {
 
     /** A stop waits for these lists, so they are sent first. */
     public void markWitnessesChanged() {
-        context.getWitnesses().getShards().forEach(changedShards::addAndMoveToFirst);
-        flushTask.request();
+        for (int shard : context.getWitnesses().getShards()) {
+            markChanged(shard);
+            urgentShards.addAndMoveToFirst(shard);
+        }
+    }
+
+    /** Users wait for the list that ends the freeze of a move of {@code donor}. */
+    void markUnfrozen(int donor) {
+        markChanged(donor);
+        urgentShards.add(donor);
+    }
+
+    /**
+     * Postpones all but the urgent lists while {@code isWaiting} holds, if they need several turns. The entries and reports of a stop
+     * would otherwise queue behind those of the hundreds of moves that it aborts, and of every shard in a new term.
+     */
+    public void deferOrdinaryLists(BooleanSupplier isWaiting) {
+        if (context.getNowMs() >= deferralEndMs + MAX_DEFERRAL_MS) {
+            deferralEndMs = context.getNowMs() + MAX_DEFERRAL_MS;
+            isCommandWaiting = isWaiting;
+        }
     }
 
     public void markAllChanged() {
-        IntStream.range(0, context.state().getTopology().getShardsCount()).forEach(this::markChanged);
+        markChangedByServer(shard -> true);
     }
 
     /** Gives their first list to the shards that have none of this term. */
     public void markNewShards() {
-        IntStream.range(0, context.state().getTopology().getShardsCount())
-                .filter(shard -> getChannel(shard).sequence == 0)
-                .forEach(this::markChanged);
+        markChangedByServer(shard -> getChannel(shard).sequence == 0);
+    }
+
+    /** The lists that one server gets in one turn share their packets and its log sync, and so do the reports that answer them. */
+    private void markChangedByServer(IntPredicate isChanged) {
+        Int2ObjectLinkedOpenHashMap<IntList> shardsByServer = new Int2ObjectLinkedOpenHashMap<>();
+        for (int shard = 0; shard < context.state().getTopology().getShardsCount(); shard++) {
+            if (isChanged.test(shard)) {
+                shardsByServer
+                        .computeIfAbsent(context.reports().getLeaderNode(shard), server -> new IntArrayList())
+                        .add(shard);
+            }
+        }
+        shardsByServer.values().forEach(shards -> shards.forEach((int shard) -> markChanged(shard)));
     }
 
     public void onReport(ShardReport report, boolean hasNewLeader) {
@@ -202,7 +244,10 @@ public final class DirectiveSender {
     }
 
     private void sendChangedLists() {
-        sendLists(Math.min(MAX_LISTS_PER_TURN, changedShards.size()));
+        boolean isDeferring = changedShards.size() > MAX_LISTS_PER_TURN
+                && context.getNowMs() < deferralEndMs
+                && isCommandWaiting.getAsBoolean();
+        sendLists(Math.min(MAX_LISTS_PER_TURN, (isDeferring ? urgentShards : changedShards).size()));
         if (canSend() && !changedShards.isEmpty() && !continuationScheduled) {
             continuationScheduled = true;
             context.env().scheduler().schedule(1, () -> {
@@ -219,7 +264,8 @@ public final class DirectiveSender {
 
     private void sendLists(int listCount) {
         for (int count = 0; count < listCount && canSend(); count++) {
-            int shard = changedShards.removeFirstInt();
+            int shard = urgentShards.isEmpty() ? changedShards.firstInt() : urgentShards.removeFirstInt();
+            changedShards.remove(shard);
             lazyShards.remove(shard);
             if (context.state().membership.getStatus(shard) == ShardStatus.SHARD_STATUS_FORMING) {
                 continue;

@@ -6,6 +6,7 @@ import io.shardfence.protocol.wire.CopyReport;
 import io.shardfence.protocol.wire.CopyWaitReason;
 import io.shardfence.protocol.wire.ShardReport;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -56,11 +57,14 @@ public final class MoveTracker {
         replayReports();
     }
 
-    /** Acts on every shard's latest report again. */
+    /** Acts again on the latest report of every shard that has a copy. */
     public void replayReports() {
-        for (int shard = 0; shard < context.state().getTopology().getShardsCount(); shard++) {
-            onReport(context.reports().getReport(shard));
+        BitSet shards = new BitSet();
+        for (TrackedCopy tracked : copies.values()) {
+            shards.set(tracked.copy.getDonor());
+            shards.set(tracked.copy.getRecipient());
         }
+        shards.stream().forEach(shard -> onReport(context.reports().getReport(shard)));
     }
 
     public void onCopyAdded(Copy copy) {
@@ -123,6 +127,9 @@ public final class MoveTracker {
 
     private void followMove(TrackedCopy tracked) {
         if (tracked.moveId != tracked.copy.getMoveId()) {
+            if (tracked.freezeDirected) {
+                directives.markUnfrozen(tracked.copy.getDonor());
+            }
             loads.projectCopy(tracked, -1);
             tracked.resetMove();
             loads.projectCopy(tracked, 1);
