@@ -128,7 +128,7 @@ public final class Balancer {
                         loads.getRecentGrowthBytes(),
                         shard -> isUsable(shard) && limit.admitLoad(queued.getSentLoad(shard)),
                         shard -> isUsable(shard)
-                                && !opener.getRecipientHealth().isAvoided(shard)
+                                && !opener.getRecipientHealth().isUnfitRecipient(shard)
                                 && limit.admitLoad(queued.getReceivedLoad(shard)))
                 .toList();
         slice.restart(context.env().scheduler().getNowUs() - startUs);

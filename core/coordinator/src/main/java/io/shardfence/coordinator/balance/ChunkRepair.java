@@ -208,7 +208,8 @@ public final class ChunkRepair {
     }
 
     private int findRecipient(int donor, List<Integer> allowed, long byteCount, double limit) {
-        Comparator<Integer> order = Comparator.<Integer, Boolean>comparing(opener.getRecipientHealth()::isAvoided)
+        Comparator<Integer> order = Comparator.<Integer, Boolean>comparing(
+                        opener.getRecipientHealth()::isUnfitRecipient)
                 .thenComparingLong(loads::getMaxLoad);
         int best = -1;
         for (int shard : allowed) {

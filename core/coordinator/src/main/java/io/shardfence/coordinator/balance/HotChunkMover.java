@@ -90,7 +90,7 @@ public final class HotChunkMover {
         long byteCount = context.reports().getSizeBound(hot.shard(), hot.chunk());
         int recipient = DrainDriver.getAllowedRecipients(context.state(), hot.chunk(), -1).stream()
                 .filter(shard -> opener.canAddCopy(shard)
-                        && !opener.getRecipientHealth().isAvoided(shard)
+                        && !opener.getRecipientHealth().isUnfitRecipient(shard)
                         && loads.getDiskSpace().getShardFreeBytes(shard, DiskSpace.BALANCE_LIMIT) > byteCount)
                 .min(Comparator.<Integer>comparingLong(shard -> ratesByServer.get(getLeader(shard)))
                         .thenComparingLong(shard -> countSharedServers(hot.shard(), shard))

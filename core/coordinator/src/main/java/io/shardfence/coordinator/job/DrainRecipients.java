@@ -61,7 +61,7 @@ final class DrainRecipients {
 
     private Comparator<Integer> createOrder(long byteCount) {
         return Comparator.<Integer, Boolean>comparing(shard -> !hasFreeSpace(shard, byteCount, DiskSpace.BALANCE_LIMIT))
-                .thenComparing(opener.getRecipientHealth()::isAvoided)
+                .thenComparing(opener.getRecipientHealth()::isUnfitRecipient)
                 .thenComparingLong(loads::getMaxLoad);
     }
 
@@ -100,7 +100,7 @@ final class DrainRecipients {
             if (!hasFreeSpace(shard, byteCount, DiskSpace.BALANCE_LIMIT)) {
                 nearlyFull.add(shard);
             } else {
-                (opener.getRecipientHealth().isAvoided(shard) ? avoided : preferred).add(shard);
+                (opener.getRecipientHealth().isUnfitRecipient(shard) ? avoided : preferred).add(shard);
             }
         }
         preferred.addAll(avoided);

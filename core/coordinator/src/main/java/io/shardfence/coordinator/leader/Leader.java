@@ -133,7 +133,7 @@ public final class Leader implements StateListener {
                 balancerMeter,
                 rateRecorder,
                 opener.getRecipientHealth());
-        stalls = new StallMonitor(context, proposer, moves, cutover);
+        stalls = new StallMonitor(context, proposer, moves, cutover, opener.getRecipientHealth());
         rollbackDetector = new RollbackDetector(context, proposer);
         ChunkRepair chunkRepair = new ChunkRepair(context, opener, loads);
         balancer = new Balancer(context, opener, loads, keptCopies, chunkRepair);

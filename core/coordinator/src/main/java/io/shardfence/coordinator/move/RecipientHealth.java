@@ -9,6 +9,8 @@ import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.Topology;
+import it.unimi.dsi.fastutil.ints.Int2LongRBTreeMap;
+import it.unimi.dsi.fastutil.ints.Int2LongSortedMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -16,12 +18,15 @@ import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import java.util.Collections;
 import java.util.Optional;
 
-/** Finds the shards that should receive no table files now, because a member that will return would miss them and be rebuilt. */
+/** Finds the shards that should receive no table files now, because a member that will return would miss them and be rebuilt, and those that have just let a freeze time out. */
 public final class RecipientHealth {
     private static final long UPDATE_INTERVAL_MS = 250;
+    /** Three times the timeout of a freeze, so a recipient that never prepares blocks chunks for at most a quarter of the time. */
+    private static final long STALL_BACKOFF_MS = 15_000;
 
     private final LeaderContext context;
     private final IntSortedSet avoidedShards = new IntRBTreeSet();
+    private final Int2LongSortedMap backoffEndsMsByShard = new Int2LongRBTreeMap();
     private long updateTimeMs = Long.MIN_VALUE;
 
     RecipientHealth(LeaderContext context) {
@@ -32,11 +37,32 @@ public final class RecipientHealth {
         return getAvoidedShards().contains(shard);
     }
 
+    /** Records that a donor's chunks were frozen until the timeout, because {@code recipient} did not prepare. */
+    void recordStalledFreeze(int recipient) {
+        backoffEndsMsByShard.values().removeIf(endMs -> endMs <= context.getNowMs());
+        backoffEndsMsByShard.put(recipient, context.getNowMs() + STALL_BACKOFF_MS);
+    }
+
+    /** Returns whether a new move should go to another shard. Unlike {@link #isAvoided}, a stalled freeze does not affect open moves. */
+    public boolean isUnfitRecipient(int shard) {
+        return isAvoided(shard) || isBackingOff(shard);
+    }
+
+    private boolean isBackingOff(int shard) {
+        return backoffEndsMsByShard.containsKey(shard) && context.getNowMs() < backoffEndsMsByShard.get(shard);
+    }
+
     public Optional<String> explainWait() {
         return getAvoidedShards()
                 .intStream()
                 .mapToObj(WaitReasons::explainAbsentMember)
-                .findFirst();
+                .findFirst()
+                .or(() -> backoffEndsMsByShard
+                        .keySet()
+                        .intStream()
+                        .filter(this::isBackingOff)
+                        .mapToObj(shard -> "the next attempt with shard " + shard + ", whose last cutover timed out")
+                        .findFirst());
     }
 
     private IntSortedSet getAvoidedShards() {

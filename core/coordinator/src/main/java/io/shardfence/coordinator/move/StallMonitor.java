@@ -20,13 +20,20 @@ public final class StallMonitor {
     private final Proposer proposer;
     private final MoveTracker moves;
     private final Cutover cutover;
+    private final RecipientHealth recipientHealth;
     private long lastTickMs;
     /** The time for which this process has run since the last increments were proposed. */
     private long unloggedMs;
 
     private int pendingCount;
 
-    public StallMonitor(LeaderContext context, Proposer proposer, MoveTracker moves, Cutover cutover) {
+    public StallMonitor(
+            LeaderContext context,
+            Proposer proposer,
+            MoveTracker moves,
+            Cutover cutover,
+            RecipientHealth recipientHealth) {
+        this.recipientHealth = recipientHealth;
         this.context = context;
         this.proposer = proposer;
         this.moves = moves;
@@ -76,12 +83,17 @@ public final class StallMonitor {
             if (result.accepted()
                     && (frozen ? copy.getFrozenMs() >= MAX_FROZEN_MS : copy.getStalledMs() >= MAX_STALLED_MS)) {
                 LOG.info(
-                        "aborting a stalled move: term={} move={} donor={} recipient={} frozen={}",
+                        "aborting a stalled move: term={} move={} donor={} recipient={} frozen={} donor_receipt={} recipient_receipt={}",
                         context.term(),
                         copy.getMoveId(),
                         copy.getDonor(),
                         copy.getRecipient(),
-                        frozen);
+                        frozen,
+                        tracked.donor.receipt != null,
+                        tracked.recipient.receipt != null);
+                if (frozen && tracked.donor.receipt != null && tracked.recipient.receipt == null) {
+                    recipientHealth.recordStalledFreeze(copy.getRecipient());
+                }
                 context.hitProbe(CoordinatorProbe.STALLED_MOVE_ABORTED);
                 cutover.abortMove(tracked, false);
             }

@@ -54,6 +54,21 @@ class RecipientHealthTest {
         assertThat(cluster.getMoveIds()).isEmpty();
     }
 
+    @Test
+    void recipientThatLetAFreezeTimeOutIsChosenAgainOnlyAfterABackoff() {
+        cluster.shards.prepares = false;
+        cluster.releaseInitialHold();
+        cluster.waitUntil(() -> !cluster.shards.getFrozenMoves(0).isEmpty());
+
+        cluster.scheduler.runFor(7_000);
+        assertThat(cluster.shards.getFrozenMoves(0)).isEmpty();
+        assertThat(cluster.getStatus().getBalancerWaitingFor()).contains("shard 1, whose last cutover timed out");
+
+        cluster.shards.prepares = true;
+        cluster.scheduler.runFor(15_000);
+        assertThat(cluster.getChunkCounts()).containsOnly(CHUNK_COUNT / 2);
+    }
+
     private void setChunkBytes(long byteCount) {
         for (int chunk = 0; chunk < CHUNK_COUNT; chunk++) {
             cluster.shards.bytesByChunk.put(chunk, byteCount);
