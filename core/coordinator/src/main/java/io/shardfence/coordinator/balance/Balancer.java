@@ -43,6 +43,9 @@ public final class Balancer {
     /** A search that finds nothing still visits every shard, so a large cluster repeats it less often. */
     private static final int IDLE_SHARDS_SEARCHED_PER_MS = 4;
 
+    /** Likewise for any search, which keeps them near 5% of the thread. Among 10,000 shards a free slot waits up to 0.1 s. */
+    private static final int SHARDS_SEARCHED_PER_MS = 100;
+
     private final LeaderContext context;
     private final MoveOpener opener;
     private final ShardLoads loads;
@@ -90,9 +93,9 @@ public final class Balancer {
         boolean hasOpened = searchMoves(minFreeCount, startUs);
         long excessMs = (context.env().scheduler().getNowUs() - startUs) / 1_000 - MAX_UNPAUSED_SEARCH_MS;
         nextSearchMs = context.getNowMs() + Math.max(0, excessMs) * (hasOpened ? PAUSE_FACTOR : FRUITLESS_PAUSE_FACTOR);
-        if (opener.getSlotCount("") == 0 && !context.state().copies.hasBalancerCopy()) {
-            nextSearchMs += context.state().getTopology().getShardsCount() / IDLE_SHARDS_SEARCHED_PER_MS;
-        }
+        boolean isIdle = opener.getSlotCount("") == 0 && !context.state().copies.hasBalancerCopy();
+        nextSearchMs += context.state().getTopology().getShardsCount()
+                / (isIdle ? IDLE_SHARDS_SEARCHED_PER_MS : SHARDS_SEARCHED_PER_MS);
     }
 
     /** Returns whether a move would reduce the imbalance if no hold, window, growth or silent shard prevented it. */

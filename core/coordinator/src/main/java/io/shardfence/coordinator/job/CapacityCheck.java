@@ -221,6 +221,9 @@ public record CapacityCheck(LeaderContext context, ShardLoads loads) {
         long totalBytes = space.getRatios().toStoredBytes(shard, rowBytes);
         long remainingBytes = totalBytes;
         for (int recipient : recipients) {
+            if (remainingBytes == 0) {
+                break;
+            }
             if (recipient == shard
                     || space.getShardFreeBytes(recipient, DiskSpace.HARD_LIMIT) < context.estimateByteCount(shard, 1)) {
                 continue;

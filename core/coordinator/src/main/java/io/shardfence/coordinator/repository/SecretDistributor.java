@@ -9,6 +9,7 @@ import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.RepositoryLocation;
 import io.shardfence.protocol.wire.RepositorySecrets;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,6 +23,9 @@ final class SecretDistributor {
     /** A restarted server waits at most this long for them. */
     private static final long SEND_INTERVAL_MS = 2_000;
 
+    /** A stop waits for the tick, in which a message to each of 1,000 servers would take 65 ms. */
+    private static final int MAX_RESENDS_PER_TICK = 64;
+
     private static final long REQUEST_INTERVAL_MS = 250;
     private static final int SERVERS_PER_REQUEST = 16;
     /** A waiting backup keeps its cut pinned, which costs disk space. */
@@ -31,6 +35,8 @@ final class SecretDistributor {
     private final Map<String, RepositorySecrets> secretsByJob = new TreeMap<>();
     /** When a server first found the job's current session token expired. */
     private final Map<String, Long> expiryMsByJob = new TreeMap<>();
+
+    private final ArrayDeque<Integer> resendQueue = new ArrayDeque<>();
 
     private long nextSendMs = Long.MIN_VALUE;
     private long nextRequestMs = Long.MIN_VALUE;
@@ -94,10 +100,17 @@ final class SecretDistributor {
         jobs.stream()
                 .filter(job -> !lacksSecrets(job))
                 .forEach(job -> onSecrets(job.getId(), RepositorySecrets.getDefaultInstance()));
-        if (nowMs >= nextSendMs) {
+        if (nowMs >= nextSendMs && resendQueue.isEmpty()) {
             nextSendMs = nowMs + SEND_INTERVAL_MS;
-            secretsByJob.forEach((job, secrets) ->
-                    sendToServers(JobMessage.newBuilder().setJob(job).setSecrets(secrets)));
+            resendQueue.addAll(listLiveServers(context));
+        }
+        for (int count = 0; count < MAX_RESENDS_PER_TICK && !resendQueue.isEmpty(); count++) {
+            int server = resendQueue.remove();
+            if (!context.liveness().isAlive(server)) {
+                continue;
+            }
+            secretsByJob.forEach((job, secrets) -> sendMessage(
+                    context, server, JobMessage.newBuilder().setJob(job).setSecrets(secrets)));
         }
         if (nowMs >= nextRequestMs) {
             nextRequestMs = nowMs + REQUEST_INTERVAL_MS;

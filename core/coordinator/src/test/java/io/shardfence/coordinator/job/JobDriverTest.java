@@ -112,6 +112,21 @@ class JobDriverTest {
     }
 
     @Test
+    void drainAmongManyShardsFillsTheLightestOfAll() {
+        int[] chunkCounts = IntStream.range(0, 301)
+                .map(shard -> shard == 0 ? 200 : shard <= 100 ? 3 : 2)
+                .toArray();
+        CoordinatorCluster large = new CoordinatorCluster(chunkCounts);
+        large.runSuccessfully(Commands.createDrain("job", 0));
+        large.releaseInitialHold();
+
+        large.waitUntilCommitted("job");
+
+        assertThat(large.getChunkCounts().subList(1, 301)).containsOnly(3);
+        assertThat(large.getView().getMovesCommitted()).isEqualTo(200);
+    }
+
+    @Test
     void throttleLimitsBytesPerSecondOfSmallMoves() {
         IntStream.range(0, 80).forEach(chunk -> cluster.shards.bytesByChunk.put(chunk, 1000L));
         cluster.runSuccessfully(Commands.createDrain("job", 0));
