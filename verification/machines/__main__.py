@@ -32,11 +32,12 @@ SHARDS_PER_SERVER = 10
 def prepare_setup(options: Namespace) -> None:
     """Writes the cluster file, the credentials and the roles into --setup. Copy that directory to every machine."""
     shard_count = SHARDS_PER_SERVER * len(options.servers)
+    initial_shard_count = options.initial_shards or shard_count // 4
     command = [options.launcher, "init", "--dir", options.setup, "--hosts", ",".join(options.servers), "--stopped"]
     command += ["--coordinator-hosts", ",".join(options.coordinators), "--base-port", options.base_port]
-    command += ["--chunks", shard_count * options.chunks_per_shard, "--initial-shards", shard_count // 4]
+    command += ["--shards", shard_count, "--chunks", options.chunks, "--initial-shards", initial_shard_count]
     subprocess.run([*map(str, command), "--data-root", options.data_root], check=True, stdout=subprocess.DEVNULL)
-    layout = Layout(options.operator, options.loaders, options.stores, options.base_port)
+    layout = Layout(options.operator, options.loaders, options.stores, options.base_port, initial_shard_count)
     (options.setup / LAYOUT_FILE_NAME).write_text(json.dumps(dataclasses.asdict(layout)))
     (options.setup / KEY_FILE_NAME).write_bytes(os.urandom(32))
 
@@ -135,7 +136,8 @@ def parse_options() -> Namespace:
         return Path(text).absolute()
 
     parser = argparse.ArgumentParser(prog="scripts/measure-machines", description=__doc__)
-    parser.add_argument("--launcher", type=parse_path, default=OWN_LAUNCHER)
+    parser.add_argument("--launcher", type=parse_path, default=OWN_LAUNCHER, help="runs the nodes and the commands")
+    parser.add_argument("--bench-launcher", type=parse_path, help="runs the load, if --launcher is an older release")
     parser.add_argument("--setup", type=parse_path, default="setup", help="the directory that `prepare` writes")
     parser.add_argument("--host", help="this machine, as named to `prepare`")
     parser.add_argument("--directory", type=parse_path, default="measurement", help="for this machine's results")
@@ -151,7 +153,8 @@ def parse_options() -> Namespace:
         stage.add_argument(f"--{name}", nargs="+", required=True, metavar="HOST")
     stage.add_argument("--operator", required=True, metavar="HOST")
     stage.add_argument("--data-root", required=True)
-    stage.add_argument("--chunks-per-shard", type=int, default=2)
+    stage.add_argument("--chunks", type=int, required=True)
+    stage.add_argument("--initial-shards", type=int, help="the shards on which the chunks begin; by default a quarter")
     stage.add_argument("--base-port", type=int, default=7400, help="the first of 120")
     add_stage("start", start_machine, *ALL_ROLES).add_argument("--weed", default="weed", help="the SeaweedFS program")
     add_stage("sample", sample_machine, *ALL_ROLES)
@@ -187,7 +190,7 @@ def main() -> None:
     if not options.roles:
         options.function(options)
         return
-    machine = Machine(options.launcher, options.setup, options.host, options.directory)
+    machine = Machine(options.launcher, options.bench_launcher or options.launcher, options.setup, options.host, options.directory)
     if machine.role in options.roles:
         options.function(machine, options)
 

@@ -15,7 +15,7 @@ def start_bench(machine: Machine, settings: Json, phase: Json, *options: object,
     name = f"bench-{time.time():.0f}"
     workload = machine.directory / "workload.yaml"
     workload.write_text(json.dumps({"data": {"value_format": "json"} | settings, "phases": [phase]}))
-    command = [machine.launcher, "bench", "--json", "--cluster", machine.cluster.path, "--workload", workload, *options]
+    command = [machine.bench_launcher, "bench", "--json", "--cluster", machine.cluster.path, "--workload", workload, *options]
     command += ["--event-log", machine.results_directory / f"{name}.jsonl"]
     with (machine.directory / "report.json").open("w") as report:
         machine.start_process("bench", command, stdin=stdin, stdout=report)

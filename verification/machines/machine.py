@@ -40,17 +40,19 @@ def read_stat_fields(pid: int) -> list[str]:
 
 @dataclass(frozen=True)
 class Layout:
-    """The hosts that the cluster file does not name."""
+    """The hosts and settings of a run that the cluster file does not name."""
 
     operator: str
     loaders: list[str]
     stores: list[str]
     base_port: int
+    initial_shard_count: int
 
 
 class Machine:
-    def __init__(self, launcher: Path, setup_directory: Path, host: str, directory: Path) -> None:
+    def __init__(self, launcher: Path, bench_launcher: Path, setup_directory: Path, host: str, directory: Path) -> None:
         self.launcher = launcher
+        self.bench_launcher = bench_launcher
         self.setup_directory = setup_directory
         self.host = host
         self.directory = directory

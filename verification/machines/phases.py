@@ -120,8 +120,8 @@ class Operator:
             self.send_command(f"/v1/rules/{rule}/remove")
 
     def begin_reshard(self) -> str:
-        """Moves all chunks to the first quarter of the shards, where they began."""
-        targets = list(range(self.get_status()["shard_count"] // 4))
+        """Moves all chunks to the shards on which they began."""
+        targets = list(range(self.machine.layout.initial_shard_count))
         return str(self.send_command("/v1/jobs", kind="reshard", range="0%..100%", to=targets)["id"])
 
     def run_reshard(self) -> None:

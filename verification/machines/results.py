@@ -25,8 +25,7 @@ class MachineResults:
         self.sample_times = [sample["time"] for sample in self.samples]
 
     def select_samples(self, start_s: float, end_s: float) -> list[Json]:
-        """The first sample is left out, because it has the counters since the boot."""
-        return self.samples[max(1, bisect.bisect(self.sample_times, start_s)) : bisect.bisect(self.sample_times, end_s)]
+        return self.samples[bisect.bisect(self.sample_times, start_s) : bisect.bisect(self.sample_times, end_s)]
 
     def sum_changes(self, start_s: float, end_s: float) -> Counter[str]:
         totals: Counter[str] = Counter()

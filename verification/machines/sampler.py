@@ -87,7 +87,9 @@ def run_sampler(machine: Machine) -> None:
         if pid := machine.find_pid("node") or machine.find_pid("bench"):
             counters |= read_process_counters(pid) | threads.read_counters(pid) | read_node_metrics(machine)
         changes = {name: value - last.get(name, 0) for name, value in counters.items() if value != last.get(name, 0)}
-        machine.record_event("sample", time=unix_s, changes=changes)
+        # The first changes are the counters since the boot.
+        if last:
+            machine.record_event("sample", time=unix_s, changes=changes)
         last |= counters
         if machine.role == "operator" and (state := read_cluster_state(machine)):
             machine.record_event("cluster", **state)
