@@ -43,14 +43,16 @@ def prepare_setup(options: Namespace) -> None:
 
 
 def start_machine(machine: Machine, options: Namespace) -> None:
-    """Starts the sampler, the repository and a new cluster."""
+    """Starts the sampler, the repository and the nodes: a new cluster, or after a power cut the one on the disks."""
     if not machine.find_pid("sample"):
         machine.record_event("machine", role=machine.role, name=machine.node.name if machine.node else machine.host)
         machine.start_stage("sample")
         if machine.role == "store":
             store.start_store(machine, options.weed)
-    if machine.node:
-        machine.start_node(*(["--bootstrap"] if machine.role == "coordinator" else []))
+    if machine.node and machine.node.name not in options.without:
+        is_bootstrap = machine.role == "coordinator" and not machine.node.data_directory.exists()
+        machine.record_event("start")
+        machine.start_node(*(["--bootstrap"] if is_bootstrap else []))
 
 
 def sample_machine(machine: Machine, _: Namespace) -> None:
@@ -83,7 +85,7 @@ def check_load(machine: Machine, _: Namespace) -> None:
 
 def run_phases(machine: Machine, options: Namespace) -> None:
     """Runs phases on the operator's machine, in order. Exits with 1 if one has failed."""
-    operator = Operator(machine, options.duration, options.timeout, options.max_pause)
+    operator = Operator(machine, options.duration, options.timeout)
     has_failed = False
     for name in options.names:
         result = operator.run_phase(name)
@@ -105,8 +107,8 @@ def inject_faults(machine: Machine, options: Namespace) -> None:
 
 
 def silence_server(machine: Machine, options: Namespace) -> None:
-    """Pauses the last server for good, without closing its connections."""
-    if machine.node == machine.cluster.get_nodes("server")[-1]:
+    """Pauses the first server for good, without closing its connections."""
+    if machine.node == machine.cluster.get_nodes("server")[0]:
         sleep_until(options.start_at)
         machine.record_event("fault", kind="silence")
         machine.send_signal("node", signal.SIGSTOP)
@@ -156,7 +158,9 @@ def parse_options() -> Namespace:
     stage.add_argument("--chunks", type=int, required=True)
     stage.add_argument("--initial-shards", type=int, help="the shards on which the chunks begin; by default a quarter")
     stage.add_argument("--base-port", type=int, default=7400, help="the first of 120")
-    add_stage("start", start_machine, *ALL_ROLES).add_argument("--weed", default="weed", help="the SeaweedFS program")
+    stage = add_stage("start", start_machine, *ALL_ROLES)
+    stage.add_argument("--weed", default="weed", help="the SeaweedFS program")
+    stage.add_argument("--without", nargs="+", default=[], metavar="NODE", help="nodes that stay down")
     add_stage("sample", sample_machine, *ALL_ROLES)
     for stage in add_stage("limits", measure_limits, "server", "store"), add_stage("silence", silence_server, "server"):
         stage.add_argument("--start-at", type=float, default=time.time(), metavar="UNIX_SECONDS")
@@ -170,8 +174,7 @@ def parse_options() -> Namespace:
     add_stage("check", check_load, "loader")
     stage = add_stage("phases", run_phases, "operator")
     stage.add_argument("names", nargs="+", choices=PHASES)
-    stage.add_argument("--duration", type=int, default=20, help="the seconds of `stopped`, `stops` and `commands`")
-    stage.add_argument("--max-pause", help="that of `shardfence backup`")
+    stage.add_argument("--duration", type=int, default=20, help="the seconds of `stopped`, `stops`, `aborts` and `schedule`")
     stage.add_argument("--timeout", type=int, default=300, help="the seconds after which another phase fails")
     for stage in add_stage("faults", set_faults, "coordinator"), add_stage("inject", inject_faults, "coordinator"):
         stage.add_argument("kinds", nargs="+", choices=faults.FAULT_KINDS)

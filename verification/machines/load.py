@@ -4,6 +4,7 @@ import json
 import subprocess
 import time
 from argparse import Namespace
+from typing import Literal
 
 from blackbox.record import Json
 from machines.machine import Machine, wait_until
@@ -48,12 +49,8 @@ def finish_loader(machine: Machine) -> Json:
     return wait_for_bench(machine)
 
 
-def run_commands(machine: Machine, duration_s: int, is_periodic: bool) -> Json:
-    """Sends a few writes to the chunks that move, and either frequent stops, or stops and aborts of which a third meet a fault."""
-    phase = {"name": "commands", "fault": "external", "duration": f"{duration_s}s", "write_rate": 200, "moving_fraction": 1}
-    if is_periodic:
-        phase |= {"stop_interval": "0.31s", "stops_per_ownership_check": 20}
-    else:
-        phase |= {"stops": duration_s // 3, "aborts": duration_s // 3, "stops_per_ownership_check": 4}
+def start_commands(machine: Machine, duration_s: int, kind: Literal["stops", "aborts"]) -> None:
+    """Sends a few writes to the chunks that move, and either stops at a fixed interval, or aborts of which a third meet a fault."""
+    phase = {"name": kind, "fault": "external", "duration": f"{duration_s}s", "write_rate": 200, "moving_fraction": 1}
+    phase |= {"stop_interval": "0.31s", "stops_per_ownership_check": 50} if kind == "stops" else {"aborts": duration_s}
     start_bench(machine, {"keys": 1}, phase)
-    return wait_for_bench(machine)

@@ -5,12 +5,11 @@ import subprocess
 import time
 import uuid
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
-from functools import partial
+from contextlib import contextmanager, suppress
 from typing import Any
 
 from blackbox.record import Json
-from machines.load import run_commands
+from machines.load import start_commands, wait_for_bench
 from machines.machine import Machine, wait_until
 from machines.store import REPOSITORY
 
@@ -19,12 +18,14 @@ REQUEST_TIMEOUT_S = 60
 PLANNING_DELAY_S = 2
 REPAIR_TIMEOUT_S = 5
 ABORTED_PROGRESS = 0.2
+MIN_MOVE_COUNT = 100
+MAX_IDLE_POLL_COUNT = 3
+SCHEDULE_INTERVAL = "1m"
 
 
 class Operator:
-    def __init__(self, machine: Machine, duration_s: int, timeout_s: int, max_pause: str | None) -> None:
+    def __init__(self, machine: Machine, duration_s: int, timeout_s: int) -> None:
         self.machine = machine
-        self.backup_options = ["--max-pause", max_pause] if max_pause else []
         self.duration_s = duration_s
         self.timeout_s = timeout_s
 
@@ -50,6 +51,7 @@ class Operator:
         process = subprocess.run(command, check=False, capture_output=True, text=True, env=environment, timeout=self.timeout_s)
         if process.returncode != 0:
             raise RuntimeError(f"{arguments} exited {process.returncode}: {process.stdout[-1000:]}{process.stderr[-1000:]}")
+        self.machine.record_event("command", arguments=arguments, stderr=process.stderr[-4000:])
         return json.loads(process.stdout)
 
     def get_status(self) -> Json:
@@ -113,7 +115,10 @@ class Operator:
         self.remove_rules()
         with self.release_holds():
             time.sleep(PLANNING_DELAY_S)
-            self.wait_for_status("the cluster is balanced", lambda status: status["balanced"] and not status["moves_in_flight"])
+            self.wait_for_balance()
+
+    def wait_for_balance(self) -> None:
+        self.wait_for_status("the cluster is balanced", lambda status: status["balanced"] and not status["moves_in_flight"])
 
     def remove_rules(self) -> None:
         for rule in {rule["id"] for rule in self.send_request("/v1/rules")["rules"]}:
@@ -148,13 +153,52 @@ class Operator:
             self.send_command(f"/v1/jobs/{job}/abort")
             return {"abort_ms": round((time.monotonic() - start_s) * 1000), "state": self.get_job_state(job)}
 
-    def run_commands(self, is_periodic: bool = False) -> Json:
+    def run_stops(self) -> Json:
+        """Keeps chunks moving: whenever the balancer runs out of moves, a reshard takes the chunks back."""
         self.remove_rules()
         with self.release_holds():
-            return run_commands(self.machine, self.duration_s, is_periodic)
+            start_commands(self.machine, self.duration_s, "stops")
+            deadline_s = time.monotonic() + self.duration_s
+            job: str | None = None
+            idle_poll_count = 0
+            while time.monotonic() < deadline_s:
+                time.sleep(1)
+                status = self.get_status()
+                if not status["holds"]:
+                    idle_poll_count = idle_poll_count + 1 if status["moves_in_flight"] < MIN_MOVE_COUNT else 0
+                if job and self.get_job_state(job) == "committed":
+                    self.remove_rules()
+                    job, idle_poll_count = None, 0
+                elif not job and idle_poll_count >= MAX_IDLE_POLL_COUNT:
+                    job = self.begin_reshard()
+            result = wait_for_bench(self.machine)
+            if job:
+                # `too_late` is as good.
+                with suppress(RuntimeError):
+                    self.send_command(f"/v1/jobs/{job}/abort")
+            return result
+
+    def run_aborts(self) -> Json:
+        self.remove_rules()
+        with self.release_holds():
+            start_commands(self.machine, self.duration_s, "aborts")
+            return wait_for_bench(self.machine)
 
     def run_backup(self) -> Json:
-        return {"output": self.run_cli("backup", "--repository", REPOSITORY, *self.backup_options)}
+        return {"output": self.run_cli("backup", "--repository", REPOSITORY)}
+
+    def run_schedule(self) -> Json:
+        """Lets the cluster back up, verify and prune by itself, and records the schedule's state every second."""
+        self.run_cli("backup", "schedule", "--repository", REPOSITORY, "--every", SCHEDULE_INTERVAL, "--keep", "2")
+        for _ in range(self.duration_s):
+            time.sleep(1)
+            status = self.get_status()
+            self.machine.record_event("schedule", state=status["backup_schedule"], jobs=status["active_jobs"])
+        self.run_cli("backup", "schedule", "--off")
+        return {"schedule": status["backup_schedule"]}
+
+    def wait_for_jobs(self) -> None:
+        self.wait_for_status("no job is active", lambda status: not status["active_jobs"])
 
     def run_verify(self) -> Json:
         return {"output": self.run_cli("verify", "--new", "--repository", REPOSITORY)}
@@ -169,8 +213,8 @@ class Operator:
         return {"output": self.run_cli("restore", "--repository", REPOSITORY)}
 
     def run_repair(self) -> Json:
-        """Waits until the last server, which the stage `silence` pauses, has lost its replicas and all shards have a spare."""
-        lost_name = self.machine.cluster.get_nodes("server")[-1].name
+        """Waits until the first server, which the stage `silence` pauses, has lost its replicas and all shards have a spare."""
+        lost_name = self.machine.cluster.get_nodes("server")[0].name
         self.send_command("/v1/settings", repair_timeout_ms=REPAIR_TIMEOUT_S * 1000)
         lost_bytes = sum(shard["byte_count"] for shard in self.send_request("/v1/shards")["shards"] if lost_name in shard["replicas"])
         self.wait_for_status(f"{lost_name} is down", lambda status: lost_name in status["down_nodes"])
@@ -184,6 +228,19 @@ class Operator:
         self.send_command("/v1/settings", repair_timeout_ms=60_000)
         return {"start": start_unix_s - PLANNING_DELAY_S, "lost_bytes": lost_bytes}
 
+    def run_death(self) -> Json:
+        """A rebalance, during which the stage `silence` must pause the first server."""
+        self.remove_rules()
+        with self.release_holds():
+            repair = self.run_repair()
+            repaired_unix_s = time.time()
+            self.wait_for_balance()
+            return {"lost_bytes": repair["lost_bytes"], "repaired": repaired_unix_s}
+
+    def wait_for_recovery(self) -> None:
+        """Follows the stage `start` after a power cut."""
+        self.wait_for_status("every shard serves", lambda status: not status["unavailable_shard_count"] and not status["waiting_groups"])
+
 
 PHASES: dict[str, Callable[[Operator], Json | None]] = {
     "start": Operator.wait_for_start,
@@ -191,13 +248,17 @@ PHASES: dict[str, Callable[[Operator], Json | None]] = {
     "rebalance": Operator.run_rebalance,
     "abort": Operator.run_abort,
     "reshard": Operator.run_reshard,
-    "stops": partial(Operator.run_commands, is_periodic=True),
-    "commands": Operator.run_commands,
+    "stops": Operator.run_stops,
+    "aborts": Operator.run_aborts,
     "backup": Operator.run_backup,
+    "schedule": Operator.run_schedule,
+    "idle": Operator.wait_for_jobs,
     "verify": Operator.run_verify,
     "merge": Operator.run_merge,
     "prune": Operator.run_prune,
     "repair": Operator.run_repair,
+    "death": Operator.run_death,
+    "recovery": Operator.wait_for_recovery,
     "restore": Operator.run_restore,
     "history": Operator.record_history,
 }

@@ -19,7 +19,7 @@ UPLOAD_COUNTERS = "run:shardfence-back", "run:shardfence-repo"
 MIN_UPLOAD_MS = 100
 FINISHED_SHARE = 0.98
 """A server has finished when it has done this share of its work: the rest is the scrub's and the compactions'."""
-JOB_PHASES = "rebalance", "reshard", "backup", "repair", "restore"
+JOB_PHASES = "rebalance", "reshard", "backup", "repair", "death", "restore"
 FULL_MOVE_COUNT = 200
 
 
