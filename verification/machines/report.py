@@ -9,7 +9,8 @@ from typing import TypeVar
 
 from blackbox.record import Json
 from machines.faults import FAULT_KINDS, get_fault_kind
-from machines.results import MachineResults, Results
+from machines.results import MachineResults, Results, sum_machine_ms
+from machines.traces import format_outages, trace_slow_writes
 
 T = TypeVar("T")
 MIB = 1 << 20
@@ -35,10 +36,6 @@ def get_percentile(ordered: Sequence[T], fraction: float) -> T:
 
 def format_shares(counts: Counter[str], total: float, count: int) -> str:
     return ", ".join(f"{name} {100 * value / max(1, total):.0f}%" for name, value in counts.most_common(count))
-
-
-def sum_machine_ms(changes: Counter[str]) -> int:
-    return max(1, sum(changes[name] for name in ("busy_ms", "idle_ms", "iowait_ms", "steal_ms")))
 
 
 def select_threads(changes: Counter[str], prefix: str) -> Counter[str]:
@@ -164,15 +161,20 @@ def format_commands(results: Results) -> Iterable[list[object]]:
     for kind in filter(commands_by_kind.__contains__, FAULT_KINDS):
         commands = sorted(commands_by_kind[kind], key=lambda command: command["ms"])
         abort_count = sum(command["type"] == "abort" for command in commands)
-        latencies = " / ".join(f"{get_percentile(commands, fraction)['ms']:.0f}" for fraction in (0.5, 0.9, 0.99, 1))
-        full_count = sum(command["move_count"] >= FULL_MOVE_COUNT for command in commands)
-        yield [kind, f"{len(commands) - abort_count}, {abort_count}", full_count, latencies, commands[-1]["id"]]
+        full = [command for command in commands if command["move_count"] >= FULL_MOVE_COUNT]
+        counts = f"{len(commands) - abort_count}, {abort_count}"
+        yield [kind, counts, format_latencies(commands), len(full), format_latencies(full), commands[-1]["id"]]
+
+
+def format_latencies(ordered_commands: list[Json]) -> str:
+    fractions = (0.5, 0.9, 0.99, 1) if ordered_commands else ()
+    return " / ".join(f"{get_percentile(ordered_commands, fraction)['ms']:.0f}" for fraction in fractions)
 
 
 def print_report(options: Namespace) -> None:
     """Prints the tables."""
     results = Results(options.archives)
-    phases = [PhaseReport(results, phase) for phase in results.select_events("operator", "phase") if phase["name"] != "history"]
+    phases = [PhaseReport(results, phase) for phase in results.select_events("operator", "phase") if phase["name"] not in ("history", "idle")]
     jobs = [phase for phase in phases if phase.is_job]
     checks = [check["report"]["passed"] for role in ("loader", "operator") for check in results.select_events(role, "check")]
     print(f"{len(phases[0].servers)} servers. {sum(checks)} of {len(checks)} histories passed.")
@@ -188,5 +190,8 @@ def print_report(options: Namespace) -> None:
     print_table("The last servers", "Phase | Compared with the median server", (phase.format_tail() for phase in jobs))
     header = "Phase | Writes/s | p50 / p99 / max, ms | Failed operations | Coordinator terms, faults | Shard elections"
     print_table("Users", header, (phase.format_writes() for phase in phases))
-    header = f"Fault | Stops, aborts | Beside {FULL_MOVE_COUNT} moves or more | p50 / p90 / p99 / max, ms | The slowest"
+    traces = ([phase.label, *trace] for phase in phases if (trace := trace_slow_writes(results, phase.start_s, phase.end_s)))
+    print_table("The slowest writes", "Phase | The slowest | Its replicas | The server with a replica for most of the slowest", traces)
+    print_table("Outages", "Fault | Slowest write, ms | Failed operations | Last write of over 1 s ended after, s", format_outages(results))
+    header = f"Fault | Stops, aborts | p50 / p90 / p99 / max, ms | Beside {FULL_MOVE_COUNT} moves or more | Of those | The slowest"
     print_table("Time to safe", header, format_commands(results))

@@ -10,6 +10,10 @@ from pathlib import Path
 from blackbox.record import Json
 
 
+def sum_machine_ms(changes: Counter[str]) -> int:
+    return max(1, sum(changes[name] for name in ("busy_ms", "idle_ms", "iowait_ms", "steal_ms")))
+
+
 class MachineResults:
     def __init__(self, path: Path) -> None:
         self.events: dict[str, list[Json]] = defaultdict(list)
