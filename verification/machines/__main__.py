@@ -165,7 +165,7 @@ def parse_options() -> Namespace:
     for stage in add_stage("limits", measure_limits, "server", "store"), add_stage("silence", silence_server, "server"):
         stage.add_argument("--start-at", type=float, default=time.time(), metavar="UNIX_SECONDS")
     for stage in add_stage("preload", preload_rows, "loader"), add_stage("load", start_load, "loader"):
-        stage.add_argument("--rows-mib", type=int, required=True)
+        stage.add_argument("--rows-mib", type=int, required=True, help="with 0, the load begins at once on new keys")
         stage.add_argument("--value-bytes", type=int, default=1024)
         stage.add_argument("--verify-percent", type=int, default=0, help="of the rows that the load has not used")
         stage.add_argument("--protocol", choices=["java", "resp"], default="java")

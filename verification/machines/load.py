@@ -10,6 +10,7 @@ from blackbox.record import Json
 from machines.machine import Machine, wait_until
 
 CHECK_TIMEOUT_S = 570
+KEY_COUNT_WITHOUT_ROWS = 50_000_000
 
 
 def start_bench(machine: Machine, settings: Json, phase: Json, *options: object, stdin: object = subprocess.DEVNULL) -> None:
@@ -37,6 +38,7 @@ def start_loader(machine: Machine, options: Namespace, write_rate: int) -> None:
     loader_count = len(machine.layout.loaders)
     scale = (loader_count + 1) / loader_count
     data = {"rows_mib": round(options.rows_mib * scale), "value_bytes": options.value_bytes, "verify_percent": options.verify_percent}
+    data["keys"] = KEY_COUNT_WITHOUT_ROWS
     phase = {"name": "load", "fault": "external", "duration": "12h", "write_rate": round(write_rate * scale)}
     phase |= {"protocol": options.protocol, "insert_fraction": options.insert_fraction, "moving_fraction": 0}
     share = ["--loader-count", loader_count + 1, "--loader-index", machine.layout.loaders.index(machine.host) + 1]

@@ -235,7 +235,7 @@ class Operator:
             repair = self.run_repair()
             repaired_unix_s = time.time()
             self.wait_for_balance()
-            return {"lost_bytes": repair["lost_bytes"], "repaired": repaired_unix_s}
+            return {"repair_s": round(repaired_unix_s - repair["start"], 1)}
 
     def wait_for_recovery(self) -> None:
         """Follows the stage `start` after a power cut."""
