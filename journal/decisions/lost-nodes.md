@@ -32,7 +32,7 @@ So every node drops their messages, and a node that hears of its loss becomes un
 
 ## Limits
 
-- The correction of ownership is tested in the simulator, and has no model. [A later check](check-0.7-survive.md) extended it to `recover --trust-disks`.
+- The correction of ownership is tested in the simulator, and `correction.pml` models [two parts of it](../bugs/missed-correction.md). [A later check](check-0.7-survive.md) extended it to `recover --trust-disks`.
 - If donor and recipient both lack a move, the donor's rows return only when an operator imports the files in which it has saved them.
 - A shard without a survivor cannot be recreated empty.
 - A lost node that was only cut off serves until it reaches a survivor.

@@ -13,6 +13,7 @@ final class DigestMachine implements StateMachine {
 
     final Replica replica;
     long lastIndex;
+    ByteString lastCommand = ByteString.EMPTY;
     long completeIndex = Long.MAX_VALUE;
     long digest;
     boolean prepared = true;
@@ -72,6 +73,7 @@ final class DigestMachine implements StateMachine {
         GroupHistory.checkCondition(!closed, "node " + node + " applied " + index + " to a closed machine");
         history.checkSuccessor(lastIndex, index);
         lastIndex = index;
+        lastCommand = command;
         long parentDigest = digest;
         digest = (digest * 31 + term) * 0x9E3779B97F4A7C15L + command.hashCode();
         history.recordParent(digest, parentDigest);

@@ -2,6 +2,7 @@ package io.shardfence.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.shardfence.fakes.FakeDisk;
 import io.shardfence.fakes.FakeNetwork;
 import io.shardfence.fakes.FakeScheduler;
@@ -33,6 +34,7 @@ final class TestCluster implements Tracer {
     final Map<Integer, TestNode> nodes = new TreeMap<>();
     final Map<RaftProbe, Integer> probeCounts = new EnumMap<>(RaftProbe.class);
     int preferredLeader;
+    ByteString rollbackCommand = ByteString.EMPTY;
     List<Integer> witnessCandidates = List.of();
 
     private final Map<Integer, GroupHistory> histories = new TreeMap<>();

@@ -1,5 +1,6 @@
 package io.shardfence.raft;
 
+import com.google.protobuf.ByteString;
 import io.shardfence.fakes.FakeDamagedStores;
 import io.shardfence.fakes.FakeDisk;
 import io.shardfence.fakes.FakeLogStore;
@@ -63,6 +64,11 @@ final class TestNode implements Endpoint, StateMachine.Factory {
     public void onMissingState(int group, Replica replica) {
         machines.remove(group);
         replicas.put(group, (RaftGroup) replica);
+    }
+
+    @Override
+    public ByteString createRollbackCommand(long doubtId) {
+        return cluster.rollbackCommand;
     }
 
     /** Returns the index of the last command that the machine has applied, or 0 if there is no machine. */

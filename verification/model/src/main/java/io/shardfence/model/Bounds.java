@@ -114,6 +114,8 @@ enum Bounds {
     LOST_ENTRIES(ROLLBACK, "losesEntries = true"),
     RECOVERED_COORDINATORS(Specification.COORDINATOR_RECOVERY, "maxFailovers = 1"),
     LOST_COMMIT(Specification.INHERITED_RECEIPTS, "maxRollbacks = 2"),
+    TRUSTED_DISKS(Specification.CORRECTION, "splitsChunks = false"),
+    CORRECTED_SPLIT(Specification.CORRECTION, "splitsChunks = true"),
     WITNESSED_ROLLBACK(Specification.WITNESSES, "grows = false"),
     WITNESSED_GROWTH(Specification.WITNESSES, "grows = true"),
     ROLLING_UPGRADE(Specification.UPGRADE, "losesFinalization = true"),

@@ -395,6 +395,16 @@ public enum Race implements KnownRace {
             Bounds.RECOVERED_COORDINATORS,
             "RecoveredMapIsExact",
             "A recovery aborts a move that one shard has applied."),
+    TWO_LEADERS_CLEAR_MARK(
+            Bounds.TRUSTED_DISKS,
+            "DoubtPrecedesService",
+            "The first entries of two leaders clear the mark of a trusted disk."),
+    CORRECTION_ALWAYS_SPLITS(
+            Bounds.CORRECTED_SPLIT, "CutoverIsNotUndone", "A correction of ownership that splits drops the receipts."),
+    CORRECTION_NEVER_SPLITS(
+            Bounds.CORRECTED_SPLIT,
+            "OwnershipFollowsMap",
+            "A correction of ownership defers a split although the map divides a chunk."),
     INHERITED_RECEIPT_IS_DROPPED(
             Bounds.LOST_COMMIT,
             "CutoverIsNotUndone",

@@ -12,6 +12,7 @@ enum Specification {
     COMMIT_WITNESSES_WITH_THREE_NODES("commit_witnesses.pml", "NODES 3"),
     COMMIT_WITNESSES_WITH_FOUR_NODES("commit_witnesses.pml", "NODES 4"),
     LOST_NODES("lost_nodes.pml", "MAX_LENGTH 4"),
+    CORRECTION("correction.pml", "MAX_TERM 4"),
     REBUILD("rebuild.pml", "REPLICAS 3"),
     REPLACEMENT("replacement.pml", "REPLICAS 3"),
     TABLES("tables.pml", "FILES 2"),

@@ -457,8 +457,9 @@ public final class RaftGroup implements SnapshotGroup, ElectionGroup {
             conflicts.onCommit(index);
             if (state.rollbackTerm != 0
                     && index > log.getBaseIndex()
-                    && LeadershipIds.getTerm(log.getTerm(index - 1)) >= state.rollbackTerm) {
-                // The rollback command is the second entry of its leader, so it is committed now.
+                    && log.getTerm(index - 1) == log.getTerm(index)
+                    && LeadershipIds.getTerm(log.getTerm(index)) >= state.rollbackTerm) {
+                // The rollback command is the second entry of its leader, and two entries of one leader are committed.
                 state.rollbackTerm = 0;
                 saveState();
             }

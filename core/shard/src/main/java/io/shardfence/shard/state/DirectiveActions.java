@@ -75,15 +75,15 @@ public final class DirectiveActions {
     }
 
     /** As any directive, but the map decides where the receipts contradict it, or are missing. */
-    private void applyCorrection(Directive directive) {
-        // The correction cannot defer a split, as a kept receipt would require.
-        boolean mayKeepReceipts = directive.getChunkCount() == state.getFence().getChunkCount()
-                && InheritedReceipts.markKeptReceipts(state, directive);
+    private void applyCorrection(Directive received) {
+        boolean keepsReceipts = markReceiptsKeptByCorrection(received);
+        // As in any directive, a kept receipt defers the split.
+        Directive directive = keepsReceipts
+                ? OwnershipRepair.omitSplit(received, state.getSpace().chunkCount())
+                : received;
         state.raiseFence(directive, directive.getChunkCount());
         OwnershipRepair repair = new OwnershipRepair(state, directive);
         for (Copy copy : new ArrayList<>(state.copies.getAll())) {
-            // The map may be of coordinators that have lost the commit.
-            copy.awaitsAbortConfirmation &= mayKeepReceipts && repair.isUncommittedInMap(copy);
             if (repair.shouldCommit(copy)) {
                 repair.recordCommit(copy);
                 commitCopy(
@@ -113,7 +113,20 @@ public final class DirectiveActions {
         state.splitChunks(directive.getChunkCount());
         repair.alignOwnership(this::discardRows);
         state.adoptChecksumMarker(directive);
-        updateOpenCopies(directive, state.copies.getAll().stream().anyMatch(copy -> copy.awaitsAbortConfirmation));
+        updateOpenCopies(directive, keepsReceipts);
+    }
+
+    /** As {@link InheritedReceipts#markKeptReceipts}. The map may be of coordinators that have lost the commit of such a move. */
+    private boolean markReceiptsKeptByCorrection(Directive directive) {
+        boolean mayKeepReceipts = InheritedReceipts.markKeptReceipts(state, directive)
+                && !OwnershipRepair.provesLostSplit(directive, state.getSpace().chunkCount());
+        OwnershipRepair repair = new OwnershipRepair(state, directive);
+        boolean keepsReceipts = false;
+        for (Copy copy : state.copies.getAll()) {
+            copy.awaitsAbortConfirmation &= mayKeepReceipts && repair.isUncommittedInMap(copy);
+            keepsReceipts |= copy.awaitsAbortConfirmation;
+        }
+        return keepsReceipts;
     }
 
     private void applyCommit(CopyDirective listed) {

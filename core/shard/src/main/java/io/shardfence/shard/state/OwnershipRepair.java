@@ -5,6 +5,7 @@ import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.wire.ChunkRange;
 import io.shardfence.protocol.wire.CopyState;
 import io.shardfence.protocol.wire.Directive;
+import io.shardfence.protocol.wire.MovePhase;
 import io.shardfence.protocol.wire.OwnershipCorrection;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -47,6 +48,31 @@ public final class OwnershipRepair {
     /** Returns whether applying {@code directive} would correct the shard's ownership. */
     public static boolean isCorrection(ShardState state, Directive directive) {
         return state.doubtsOwnership() && DirectiveActions.isAccepted(state, directive);
+    }
+
+    /**
+     * Returns whether {@code directive} shows that a shard with {@code chunkCount} chunks has taken part in a move after a split. It had then
+     * applied that split in entries that it has lost, and so had ended all earlier receipts. See correction.pml.
+     */
+    static boolean provesLostSplit(Directive directive, int chunkCount) {
+        int splitFactor = directive.getChunkCount() / chunkCount;
+        // No committed move outlives a split.
+        return splitFactor > 1
+                && (directive.getCopiesList().stream()
+                                .anyMatch(listed -> listed.getPhase() == MovePhase.MOVE_PHASE_COMMITTED)
+                        || directive.getOwnershipCorrection().getOwnedChunksList().stream()
+                                .anyMatch(range ->
+                                        range.getStart() % splitFactor != 0 || range.getEnd() % splitFactor != 0));
+    }
+
+    /** Returns the correction of {@code directive} for {@code chunkCount} chunks. {@link #provesLostSplit} must be false. */
+    static Directive omitSplit(Directive directive, int chunkCount) {
+        int splitFactor = directive.getChunkCount() / chunkCount;
+        Directive.Builder unsplit = directive.toBuilder().setChunkCount(chunkCount);
+        unsplit.getOwnershipCorrectionBuilder()
+                .getOwnedChunksBuilderList()
+                .forEach(range -> range.setStart(range.getStart() / splitFactor).setEnd(range.getEnd() / splitFactor));
+        return unsplit.build();
     }
 
     /** Returns the owned chunks of which the correction deletes rows. It must precede the split to the directive's chunk count. */

@@ -37,6 +37,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a shard's leader answers around a freeze and a loss of leadership. */
 class ShardReplicaTest {
@@ -110,25 +112,32 @@ class ShardReplicaTest {
     }
 
     /** The new leader may have lost the commit of that move, which the recipient has applied. */
-    @Test
-    void correctionOfOwnershipKeepsAnInheritedReceipt() {
-        shard.onDirective(createDirective(2)
-                .addCopies(ScriptedShard.createCopy(1, 0, 1, 1, MovePhase.MOVE_PHASE_FREEZE))
-                .build());
-        replica.propose(ShardEntry.newBuilder().setDoubtOwnership(1).build().toByteString(), null);
-        Directive.Builder correction =
-                createDirective(1).setTerm(2).setLeadershipId(2).setKeepsInheritedReceipts(true);
-        correction
-                .getOwnershipCorrectionBuilder()
-                .setDoubtId(1)
-                .addOwnedChunksBuilder()
-                .setEnd(CHUNK_COUNT);
-        shard.onDirective(correction.build());
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 4})
+    void correctionOfOwnershipKeepsAnInheritedReceipt(int splitFactor) {
+        correctOwnershipBesideReceipt(splitFactor, 3 * splitFactor);
 
+        assertThat(shard.getState().getAccess(0)).isEqualTo(Access.WAIT);
+        assertThat(shard.getState().getSpace().chunkCount()).isEqualTo(CHUNK_COUNT);
+        assertThat(shard.getState().getOwnership().getOwnedRanges()).containsExactly(ChunkSpace.createRange(0, 3));
+
+        shard.onDirective(createDirectiveOfNextLeader(2, splitFactor)
+                .addConfirmedAborts(1)
+                .build());
         replica.commitProposals(shard);
 
-        assertThat(shard.getState().getFence().getTerm()).isEqualTo(2);
-        assertThat(shard.getState().getAccess(0)).isEqualTo(Access.WAIT);
+        assertThat(shard.getState().getAccess(0)).isEqualTo(Access.SERVE);
+        assertThat(shard.getState().getOwnership().getOwnedRanges())
+                .containsExactly(ChunkSpace.createRange(0, 3 * splitFactor));
+    }
+
+    /** The shard has moved half of a chunk in its lost entries, so it had split, and the abort had been confirmed. */
+    @Test
+    void correctionOfOwnershipThatDividesAChunkEndsAnInheritedReceipt() {
+        correctOwnershipBesideReceipt(2, 7);
+
+        assertThat(shard.getState().getAccess(0)).isEqualTo(Access.SERVE);
+        assertThat(shard.getState().getOwnership().getOwnedRanges()).containsExactly(ChunkSpace.createRange(0, 7));
     }
 
     /** The caller's GET after the watch would miss that write. */
@@ -462,6 +471,36 @@ class ShardReplicaTest {
         shard.onCopyReply(createCopyReply(request, request.getBatch().getTo())
                 .setAccepted(true)
                 .build());
+    }
+
+    /** Freezes chunk 0, and applies a correction that omits that move and assigns the first {@code ownedChunkCount} chunks. */
+    private void correctOwnershipBesideReceipt(int splitFactor, int ownedChunkCount) {
+        shard.onDirective(createDirective(2)
+                .addCopies(ScriptedShard.createCopy(1, 0, 1, 1, MovePhase.MOVE_PHASE_FREEZE).toBuilder()
+                        .setRanges(0, ChunkSpace.createRange(0, 1)))
+                .build());
+        replica.propose(ShardEntry.newBuilder().setDoubtOwnership(1).build().toByteString(), null);
+        Directive.Builder correction = createDirectiveOfNextLeader(1, splitFactor);
+        correction
+                .getOwnershipCorrectionBuilder()
+                .setDoubtId(1)
+                .addOwnedChunks(ChunkSpace.createRange(0, ownedChunkCount));
+        shard.onDirective(correction.build());
+        server.scheduler.waitUntil(
+                () -> {
+                    replica.commitProposals(shard);
+                    return replica.proposals.isEmpty();
+                },
+                10_000);
+        assertThat(shard.getState().doubtsOwnership()).isFalse();
+    }
+
+    private Directive.Builder createDirectiveOfNextLeader(long sequence, int splitFactor) {
+        return createDirective(sequence)
+                .setTerm(2)
+                .setLeadershipId(2)
+                .setKeepsInheritedReceipts(true)
+                .setChunkCount(CHUNK_COUNT * splitFactor);
     }
 
     private CopyRequest takeCopyRequest() {

@@ -1,0 +1,164 @@
+/*
+ * The correction of a shard's ownership after `recover --trust-disks`, in two independent parts.
+ *
+ * Without `splitsChunks`, three voters elect leaders, and two of them have been trusted. Entries are replicated one at a time,
+ * and a leader may fail after any of them.
+ *
+ * With `splitsChunks`, a donor holds the inherited receipt of a move that the coordinators have aborted, although they may have
+ * lost its commit. They split the chunks, and may then move half of another chunk. The donor may go back to any earlier disk.
+ */
+
+#include "checks.pml"
+
+#define VOTERS 3
+#define MAX_LENGTH (2 * MAX_TERM)
+
+bool splitsChunks;
+
+mtype = {
+  DoubtPrecedesService, /* no leader serves before a doubt is committed */
+  CutoverIsNotUndone,   /* the donor keeps its receipt if the recipient has applied the commit */
+  OwnershipFollowsMap,  /* a corrected shard owns what the map says */
+  MarksAreCleared, CorrectionDefersSplit, CorrectionDropsReceipt /* goals */
+};
+mtype = {
+  two_leaders_clear_mark,    /* two committed entries of any later leaders clear a mark */
+  correction_always_splits,  /* a correction with more chunks drops the receipts */
+  correction_never_splits    /* it keeps them even if the map divides one of the shard's chunks */
+};
+
+#define ACTION(guard, effect) d_step { (guard) -> effect }
+
+/* ---- The mark: Recovery.overrideWait, Leader.start and RaftGroup.commitThrough ---- */
+
+/* An entry is its term. The second entry of a leader that was elected with a marked vote is a doubt. */
+typedef Log { byte terms[MAX_LENGTH]; byte length };
+Log logs[VOTERS];
+bool isMarked[VOTERS];
+byte term, leader;
+byte doubtingTerms; /* a bit set */
+byte followers;     /* a bit set of the voters that have accepted the leader's first entry */
+
+#define LAST_TERM(node) (logs[node].length == 0 -> 0 : logs[node].terms[logs[node].length - 1])
+#define mayVoteFor(voter, candidate) \
+  (LAST_TERM(candidate) > LAST_TERM(voter) || \
+   (LAST_TERM(candidate) == LAST_TERM(voter) && logs[candidate].length >= logs[voter].length))
+#define isSecondEntry(node, index) (index > 0 && logs[node].terms[index - 1] == logs[node].terms[index])
+
+inline ElectLeader(candidate, voter) {
+  printf("STEP ElectLeader node=%d voter=%d\n", candidate, voter);
+  term++;
+  leader = candidate;
+  followers = 0;
+  doubtingTerms = doubtingTerms | (isMarked[candidate] || isMarked[voter] -> BIT(term) : 0);
+  logs[leader].terms[logs[leader].length] = term;
+  logs[leader].terms[logs[leader].length + 1] = term;
+  logs[leader].length = logs[leader].length + 2
+}
+
+/* The follower gets the leader's log through its first entry, or all of it. That commits the last entry that it gets. */
+inline Replicate(follower, newLength) {
+  printf("STEP Replicate node=%d length=%d\n", follower, newLength);
+  followers = followers | BIT(follower);
+  logs[follower].length = newLength;
+  hasDoubt = false;
+  FOR_EACH(entry, MAX_LENGTH) {
+    logs[follower].terms[entry] = (entry < logs[follower].length -> logs[leader].terms[entry] : 0);
+    hasDoubt = hasDoubt ||
+      (entry < logs[follower].length && isSecondEntry(follower, entry) && CONTAINS(doubtingTerms, logs[follower].terms[entry]))
+  }
+  entry = logs[follower].length - 1;
+  check(DoubtPrecedesService, hasDoubt || (CONTAINS(doubtingTerms, term) && !isSecondEntry(follower, entry)));
+  if
+  :: isSecondEntry(follower, entry) || (entry > 0 && HAS_RACE(two_leaders_clear_mark)) ->
+     isMarked[follower] = false;
+     isMarked[leader] = false
+  :: else
+  fi;
+  markGoal(MarksAreCleared, term > 1 && !isMarked[0] && !isMarked[1]);
+  entry = 0;
+  hasDoubt = false
+}
+
+proctype Pair(byte node; byte peer) {
+  byte entry;
+  bool hasDoubt;
+  do
+  :: ACTION(term < MAX_TERM && mayVoteFor(peer, node), ElectLeader(node, peer))
+  :: ACTION(term > 0 && leader == node && !CONTAINS(followers, peer), Replicate(peer, logs[leader].length - 1))
+  :: ACTION(term > 0 && leader == node, Replicate(peer, logs[leader].length))
+  od
+}
+
+/* ---- The correction beside a split: DirectiveActions and OwnershipRepair ---- */
+
+typedef Donor { bool hasReceipt; bool isSplit; bool hasMovedHalf };
+Donor donor, oldDisk;
+bool doubtsOwnership;
+bool recipientHasApplied;
+bool mapIsSplit, mapHasMovedHalf;
+
+inline copyDonor(target, source) {
+  target.hasReceipt = source.hasReceipt;
+  target.isSplit = source.isSplit;
+  target.hasMovedHalf = source.hasMovedHalf
+}
+
+/* Only a recipient that has not applied the commit confirms the abort. */
+inline ApplyDirective(confirmsAbort) {
+  printf("STEP ApplyDirective confirmsAbort=%d\n", confirmsAbort);
+  donor.hasReceipt = donor.hasReceipt && !confirmsAbort;
+  donor.isSplit = mapIsSplit && !donor.hasReceipt
+}
+
+inline ApplyCorrection() {
+  printf("STEP ApplyCorrection\n");
+  doubtsOwnership = false;
+  if
+  :: donor.hasReceipt && mapIsSplit && !HAS_RACE(correction_always_splits) &&
+     (!mapHasMovedHalf || HAS_RACE(correction_never_splits)) ->
+     markGoal(CorrectionDefersSplit, recipientHasApplied)
+  :: else ->
+     markGoal(CorrectionDropsReceipt, donor.hasReceipt && mapIsSplit);
+     donor.hasReceipt = donor.hasReceipt && !mapIsSplit;
+     donor.isSplit = mapIsSplit;
+     donor.hasMovedHalf = mapHasMovedHalf
+  fi;
+  check(CutoverIsNotUndone, donor.hasReceipt || !recipientHasApplied);
+  check(OwnershipFollowsMap, donor.hasMovedHalf == mapHasMovedHalf)
+}
+
+proctype Splitter() {
+  if
+  :: recipientHasApplied = true
+  :: skip
+  fi;
+  do
+  :: ACTION(!mapIsSplit, printf("STEP Split\n"); mapIsSplit = true)
+  :: ACTION(!doubtsOwnership, ApplyDirective(false))
+  :: ACTION(!doubtsOwnership && !recipientHasApplied, ApplyDirective(true))
+  :: ACTION(!doubtsOwnership && donor.isSplit, printf("STEP MoveHalf\n"); mapHasMovedHalf = true; donor.hasMovedHalf = true)
+  :: ACTION(!doubtsOwnership, printf("STEP CopyDisk\n"); copyDonor(oldDisk, donor))
+  :: ACTION(true, printf("STEP TrustOldDisk\n"); copyDonor(donor, oldDisk); doubtsOwnership = true)
+  :: ACTION(doubtsOwnership, ApplyCorrection())
+  od
+}
+
+init {
+  byte index;
+  atomic {
+    CONFIGURE;
+    if
+    :: splitsChunks ->
+       donor.hasReceipt = true;
+       oldDisk.hasReceipt = true;
+       run Splitter()
+    :: else ->
+       isMarked[0] = true;
+       isMarked[1] = true;
+       FOR_EACH(index, 2 * VOTERS) {
+         run Pair(index % VOTERS, (index + 1 + index / VOTERS) % VOTERS)
+       }
+    fi
+  }
+}
