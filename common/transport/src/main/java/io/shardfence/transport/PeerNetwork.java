@@ -73,6 +73,7 @@ final class PeerNetwork implements Network {
     private final MemoryBudget.Account nodeAccount;
 
     private final TurnQueue clientTurns;
+    private final TurnQueue handshakeTurns;
     private final Set<Connection> connections = new HashSet<>();
     private HistoryStatus historyStatus = HistoryStatus.getDefaultInstance();
     private VersionCheck versionCheck = new VersionCheck(VersionRange.SUPPORTED, 0);
@@ -101,6 +102,7 @@ final class PeerNetwork implements Network {
                 eventLoop, Runtime.getRuntime().maxMemory() / HEAP_SHARE_DIVISOR, warnings::logWarning);
         this.nodeAccount = budget.openAccount(() -> {}, () -> {});
         this.clientTurns = new TurnQueue(eventLoop);
+        this.handshakeTurns = new TurnQueue(eventLoop);
         this.addressBook = new AddressBook(this::execute, warnings);
     }
 
@@ -271,7 +273,7 @@ final class PeerNetwork implements Network {
         }
         if (tls != null) {
             SslHandler tlsHandler = tls.createPeerHandler(channel, connection.isInbound());
-            channel.pipeline().addLast(new HandshakeInputCopier(tlsHandler), tlsHandler);
+            channel.pipeline().addLast(new HandshakeInput(tlsHandler, handshakeTurns), tlsHandler);
         }
         connections.add(connection);
         channel.pipeline().addLast(connection);

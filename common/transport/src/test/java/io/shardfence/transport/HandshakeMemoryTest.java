@@ -19,7 +19,8 @@ class HandshakeMemoryTest {
         SSLEngine engine = SSLContext.getDefault().createSSLEngine();
         engine.setUseClientMode(false);
         SslHandler tlsHandler = new SslHandler(engine);
-        EmbeddedChannel channel = new EmbeddedChannel(new HandshakeInputCopier(tlsHandler), tlsHandler);
+        EmbeddedChannel channel = new EmbeddedChannel();
+        channel.pipeline().addLast(new HandshakeInput(tlsHandler, new TurnQueue(channel.eventLoop())), tlsHandler);
 
         channel.writeInbound(allocator.heapBuffer(256 << 10).writeMedium(0x160301));
 

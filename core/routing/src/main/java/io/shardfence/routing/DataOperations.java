@@ -60,6 +60,7 @@ final class DataOperations implements RefusalHandler.Operations {
     private final RefusalHandler refusals;
     private final Int2LongLinkedOpenHashMap nextWatchTimesMs = new Int2LongLinkedOpenHashMap();
     private final AdmissionLimit admissionLimit = new AdmissionLimit();
+    private final FirstContacts firstContacts;
     private final SendWindows windows = new SendWindows(this::startOperation, admissionLimit);
     final AbandonedWrites abandonedWrites;
     private final SetChains chains = new SetChains();
@@ -83,6 +84,7 @@ final class DataOperations implements RefusalHandler.Operations {
         this.leaders = leaders;
         this.health = health;
         this.restoreToken = restoreToken;
+        this.firstContacts = new FirstContacts(env.scheduler());
         this.batcher = new RequestBatcher(env);
         this.proofs = new WriteProofs(env, batcher, this::findOperation, this::cancelOperation);
         this.confirmations = new WriteConfirmations(env.scheduler(), batcher, proofs::onConfirmationRequest);
@@ -131,6 +133,7 @@ final class DataOperations implements RefusalHandler.Operations {
     boolean admitsOperation(int callerOperationCount, int callerCount) {
         return callerOperationCount == 0
                 || (pendingBytes * admissionLimit.getClientCount() < MAX_PENDING_BYTES / 2
+                        && firstContacts.admitsOperation()
                         && admissionLimit.admitsOperation(callerOperationCount, callerCount, getPendingCount()));
     }
 
@@ -170,6 +173,7 @@ final class DataOperations implements RefusalHandler.Operations {
     }
 
     void onReply(int peer, DataReply reply) {
+        firstContacts.onAnswer(peer);
         // A time alone does not show that the server is working on this client's operations.
         if (reply.getResultsCount() + reply.getUnconfirmedWritesCount() + reply.getLedShardsCount() > 0
                 || reply.getHasSlowedWrites()) {
@@ -228,6 +232,7 @@ final class DataOperations implements RefusalHandler.Operations {
     }
 
     void onDisconnect(int peer) {
+        firstContacts.onAnswer(peer);
         long nowMs = env.scheduler().getNowMs();
         for (PendingOperation operation : pending.values()) {
             if (operation.node == peer) {
@@ -350,6 +355,7 @@ final class DataOperations implements RefusalHandler.Operations {
         if (!ambiguous) {
             operation.epoch = epoch;
         }
+        firstContacts.onRequest(node);
         operation.attempt++;
         operation.shard = shard;
         operation.node = node;
@@ -473,7 +479,9 @@ final class DataOperations implements RefusalHandler.Operations {
         int doublings = Math.min(MAX_TIMEOUT_DOUBLINGS, operation.timeoutCount);
         long timeoutMs =
                 (health.getSilenceTimeoutMs(operation.node) + operation.getByteCount() / MIN_BYTES_PER_MS) << doublings;
-        long silentSinceMs = Math.max(operation.sentMs, health.getLastReplyMs(operation.node));
+        long silentSinceMs = Math.max(
+                operation.sentMs,
+                Math.max(health.getLastReplyMs(operation.node), firstContacts.getLastProgressMs(operation.node)));
         long timeoutAtMs = Math.min(silentSinceMs + timeoutMs, operation.sentMs + timeoutMs + SHARD_QUEUE_ALLOWANCE_MS);
         if (nowMs - silentSinceMs >= PeerHealth.MIN_SILENCE_TIMEOUT_MS) {
             watchForSuccessor(operation.shard, operation.node, nowMs);
