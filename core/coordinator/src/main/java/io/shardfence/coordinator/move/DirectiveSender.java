@@ -10,10 +10,7 @@ import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.ShardReport;
 import io.shardfence.protocol.wire.ShardStatus;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -21,7 +18,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntPredicate;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 
 /** Sends each shard its complete list whenever that changes, and resends it until a report acknowledges it. */
 public final class DirectiveSender {
@@ -45,9 +43,10 @@ public final class DirectiveSender {
     private final AbortConfirmations abortConfirmations;
     private final long checksumMarker;
     private final List<Channel> channels = new ArrayList<>();
-    private final IntLinkedOpenHashSet changedShards = new IntLinkedOpenHashSet();
-    /** Those of {@link #changedShards} for whose lists a stop or a user waits, in the order of sending. */
-    private final IntLinkedOpenHashSet urgentShards = new IntLinkedOpenHashSet();
+    /** The shards for whose changed lists a stop or a user waits. */
+    private final ListQueue urgentShards;
+    /** The other shards whose lists have changed. */
+    private final ListQueue ordinaryShards;
     /** Their lists only drop closed moves, so they wait for another change or the next tick, which saves a log entry. */
     private final IntLinkedOpenHashSet lazyShards = new IntLinkedOpenHashSet();
 
@@ -73,6 +72,8 @@ public final class DirectiveSender {
 
     public DirectiveSender(LeaderContext context) {
         this.context = context;
+        urgentShards = new ListQueue(context.reports());
+        ordinaryShards = new ListQueue(context.reports());
         abortConfirmations = new AbortConfirmations(context, this::markChanged);
         checksumMarker = context.env().random().nextLong();
         flushTask = new DeferredTask(context.env().scheduler(), this::sendChangedLists);
@@ -86,10 +87,11 @@ public final class DirectiveSender {
     public void publishCopy(TrackedCopy tracked) {
         for (int shard : new int[] {tracked.copy.getRecipient(), tracked.copy.getDonor()}) {
             getChannel(shard).copies.add(tracked);
-            markChanged(shard);
             if (tracked.copy.isCommitted()) {
                 // Drains and frozen chunks wait for these lists.
-                urgentShards.addAndMoveToFirst(shard);
+                markFirst(shard);
+            } else {
+                markChanged(shard);
             }
         }
     }
@@ -110,22 +112,28 @@ public final class DirectiveSender {
     }
 
     public void markChanged(int shard) {
-        changedShards.add(shard);
+        if (!urgentShards.containsShard(shard)) {
+            ordinaryShards.addLast(shard);
+        }
         flushTask.request();
     }
 
     /** A stop waits for these lists, so they are sent first. */
     public void markWitnessesChanged() {
-        for (int shard : context.getWitnesses().getShards()) {
-            markChanged(shard);
-            urgentShards.addAndMoveToFirst(shard);
-        }
+        context.getWitnesses().getShards().forEach(this::markFirst);
+    }
+
+    private void markFirst(int shard) {
+        ordinaryShards.removeShard(shard);
+        urgentShards.addFirst(shard);
+        flushTask.request();
     }
 
     /** Users wait for the list that ends the freeze of a move of {@code donor}. */
     void markUnfrozen(int donor) {
-        markChanged(donor);
-        urgentShards.add(donor);
+        ordinaryShards.removeShard(donor);
+        urgentShards.addLast(donor);
+        flushTask.request();
     }
 
     /**
@@ -140,25 +148,14 @@ public final class DirectiveSender {
     }
 
     public void markAllChanged() {
-        markChangedByServer(shard -> true);
+        IntStream.range(0, context.state().getTopology().getShardsCount()).forEach(this::markChanged);
     }
 
     /** Gives their first list to the shards that have none of this term. */
     public void markNewShards() {
-        markChangedByServer(shard -> getChannel(shard).sequence == 0);
-    }
-
-    /** The lists that one server gets in one turn share their packets and its log sync, and so do the reports that answer them. */
-    private void markChangedByServer(IntPredicate isChanged) {
-        Int2ObjectLinkedOpenHashMap<IntList> shardsByServer = new Int2ObjectLinkedOpenHashMap<>();
-        for (int shard = 0; shard < context.state().getTopology().getShardsCount(); shard++) {
-            if (isChanged.test(shard)) {
-                shardsByServer
-                        .computeIfAbsent(context.reports().getLeaderNode(shard), server -> new IntArrayList())
-                        .add(shard);
-            }
-        }
-        shardsByServer.values().forEach(shards -> shards.forEach((int shard) -> markChanged(shard)));
+        IntStream.range(0, context.state().getTopology().getShardsCount())
+                .filter(shard -> getChannel(shard).sequence == 0)
+                .forEach(this::markChanged);
     }
 
     public void onReport(ShardReport report, boolean hasNewLeader) {
@@ -227,11 +224,13 @@ public final class DirectiveSender {
         Int2LongLinkedOpenHashMap sequences = new Int2LongLinkedOpenHashMap();
         unacknowledgedShards.forEach(shard -> sequences.put(shard, getChannel(shard).sequence));
         // Sending them here would occupy a new leader of 10,000 shards for longer than its failure timeout.
-        changedShards.forEach(shard -> {
+        IntConsumer addNextSequence = shard -> {
             if (context.state().membership.getStatus(shard) != ShardStatus.SHARD_STATUS_FORMING) {
                 sequences.put(shard, getChannel(shard).sequence + 1);
             }
-        });
+        };
+        urgentShards.forEach(addNextSequence);
+        ordinaryShards.forEach(addNextSequence);
         return sequences;
     }
 
@@ -244,11 +243,12 @@ public final class DirectiveSender {
     }
 
     private void sendChangedLists() {
-        boolean isDeferring = changedShards.size() > MAX_LISTS_PER_TURN
+        int queuedCount = urgentShards.getSize() + ordinaryShards.getSize();
+        boolean isDeferring = queuedCount > MAX_LISTS_PER_TURN
                 && context.getNowMs() < deferralEndMs
                 && isCommandWaiting.getAsBoolean();
-        sendLists(Math.min(MAX_LISTS_PER_TURN, (isDeferring ? urgentShards : changedShards).size()));
-        if (canSend() && !changedShards.isEmpty() && !continuationScheduled) {
+        sendLists(Math.min(MAX_LISTS_PER_TURN, isDeferring ? urgentShards.getSize() : queuedCount));
+        if (canSend() && !(urgentShards.isEmpty() && ordinaryShards.isEmpty()) && !continuationScheduled) {
             continuationScheduled = true;
             context.env().scheduler().schedule(1, () -> {
                 continuationScheduled = false;
@@ -264,8 +264,7 @@ public final class DirectiveSender {
 
     private void sendLists(int listCount) {
         for (int count = 0; count < listCount && canSend(); count++) {
-            int shard = urgentShards.isEmpty() ? changedShards.firstInt() : urgentShards.removeFirstInt();
-            changedShards.remove(shard);
+            int shard = (urgentShards.isEmpty() ? ordinaryShards : urgentShards).removeFirst();
             lazyShards.remove(shard);
             if (context.state().membership.getStatus(shard) == ShardStatus.SHARD_STATUS_FORMING) {
                 continue;
