@@ -11,6 +11,7 @@ import io.shardfence.coordinator.move.TrackedCopy;
 import io.shardfence.coordinator.state.ActiveJob;
 import io.shardfence.coordinator.state.CoordinatorProbe;
 import io.shardfence.coordinator.state.Copy;
+import io.shardfence.protocol.ReportIntervals;
 import io.shardfence.protocol.wire.JobProgress;
 import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
 import java.util.Collection;
@@ -28,8 +29,8 @@ final class ReshardDriver extends JobDriver {
     /** Bounds the work and the size of the log entry of one turn. */
     private static final int MAX_COPIES_PER_TURN = 4096;
 
-    /** Donors report every 100 ms while they have a move. An older CAUGHT_UP may have been revoked. */
-    private static final long MAX_REPORT_AGE_MS = 500;
+    /** A report may be this much older than two intervals. An older CAUGHT_UP may have been revoked, or its sender may be down. */
+    private static final long MAX_REPORT_DELAY_MS = 300;
 
     private final Cutover cutover;
     private final DirectiveSender directives;
@@ -155,8 +156,12 @@ final class ReshardDriver extends JobDriver {
     }
 
     private boolean isReadyToFreeze() {
+        long maxReportAgeMs = MAX_REPORT_DELAY_MS
+                + 2
+                        * ReportIntervals.getWaitingIntervalMs(
+                                context.state().getTopology().getShardsCount());
         return getCount(MoveStage.COPYING) == 0
-                && donors.intStream().allMatch(donor -> context.reports().getReportAgeMs(donor) <= MAX_REPORT_AGE_MS)
+                && donors.intStream().allMatch(donor -> context.reports().getReportAgeMs(donor) <= maxReportAgeMs)
                 && shards.intStream().allMatch(context::isResponsive);
     }
 

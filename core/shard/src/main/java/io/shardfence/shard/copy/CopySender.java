@@ -153,6 +153,11 @@ public final class CopySender {
         return copy.sendsChanges() && caughtUpMoveId == copy.getMoveId();
     }
 
+    /** Returns whether the copy is scanned, and has caught up or may not do so yet. */
+    public boolean awaitsCoordinator() {
+        return acceptedCursor.getScanComplete() && (isCaughtUp() || !copy.sendsChanges());
+    }
+
     /** Adds what only the donor's leader knows. */
     public void describeProgress(CopyReport.Builder line) {
         CopyWaitReason reason = getWaitReason();

@@ -2,9 +2,11 @@ package io.shardfence.shard.node;
 
 import io.shardfence.protocol.Decisions;
 import io.shardfence.protocol.Positions;
+import io.shardfence.protocol.ReportIntervals;
 import io.shardfence.protocol.env.DeferredTask;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.CopyReport;
+import io.shardfence.protocol.wire.CopyState;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.LoadReport;
 import io.shardfence.protocol.wire.Operation;
@@ -21,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends a shard leader's reports, on the occasions that {@link ShardReport} lists. */
 final class Reporter {
-    private static final long PROGRESS_INTERVAL_MS = 100;
     private static final long MIN_BROADCAST_GROWTH_BYTES = 1 << 20;
     private static final long MIN_BROADCAST_GROWTH_PERCENT = 1;
 
@@ -82,13 +83,30 @@ final class Reporter {
     }
 
     void onTick(long nowMs) {
-        if (nowMs >= nextBroadcastMs || (nowMs - lastReportMs >= PROGRESS_INTERVAL_MS && hasMove())) {
+        if (nowMs >= nextBroadcastMs || isProgressReportDue(nowMs - lastReportMs)) {
             report.request();
         }
     }
 
-    private boolean hasMove() {
-        return state.getCopies().getAll().stream().anyMatch(copy -> copy.getMoveId() != 0);
+    private boolean isProgressReportDue(long elapsedMs) {
+        int shardCount = server.directory().getTopology().getShardsCount();
+        if (elapsedMs < ReportIntervals.getSendingIntervalMs(shardCount)) {
+            return false;
+        }
+        boolean includesWaiting = elapsedMs >= ReportIntervals.getWaitingIntervalMs(shardCount);
+        return state.getCopies().getAll().stream()
+                .anyMatch(copy -> copy.getMoveId() != 0 && (includesWaiting || isSending(copy)));
+    }
+
+    /** The recipient of a scanned copy counts as waiting, because the donor reports the progress of a catch-up. */
+    private boolean isSending(Copy copy) {
+        if (copy.getState() != CopyState.COPY_STATE_COPYING) {
+            return false;
+        } else if (!copy.isOutgoing()) {
+            return !copy.getCursor().getScanComplete();
+        }
+        CopySender sender = senders.apply(copy.getId());
+        return sender == null || !sender.awaitsCoordinator();
     }
 
     private void sendReport() {
