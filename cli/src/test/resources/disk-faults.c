@@ -7,7 +7,8 @@
  * $DISK_FAULTS/hang-reads exists, reads of table files block. While
  * $DISK_FAULTS/no-direct-io exists, O_DIRECT returns EINVAL. With slow-syncs, fdatasync takes 500 ms, and with
  * hang-large-syncs it blocks for a file above 512 KiB. With fail-ingestion-sync, the syncs of manifests return EIO from
- * the one of an ingested file's record on. With large-blocks, the file system reports blocks of 16 KiB.
+ * the one of an ingested file's record on. With large-blocks, the file system reports blocks of 16 KiB. With
+ * hang-partial-writes, a writev to a file named *.partial creates write-is-blocked, and blocks.
  */
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -22,6 +23,7 @@
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 static bool has_fault(const char *name) {
@@ -115,6 +117,18 @@ int ftruncate64(int descriptor, off_t size) {
     return syscall(SYS_ftruncate, descriptor, size);
 }
 
+static volatile int partial_descriptor = -1;
+
+ssize_t writev(int descriptor, const struct iovec *buffers, int count) {
+    while (descriptor == partial_descriptor && has_fault("hang-partial-writes")) {
+        char path[PATH_MAX];
+        snprintf(path, sizeof path, "%s/write-is-blocked", getenv("DISK_FAULTS"));
+        mknod(path, S_IFREG | 0600, 0);
+        usleep(10000);
+    }
+    return syscall(SYS_writev, descriptor, buffers, count);
+}
+
 int open64(const char *path, int flags, ...) {
     va_list arguments;
     va_start(arguments, flags);
@@ -131,6 +145,9 @@ int open64(const char *path, int flags, ...) {
     if (descriptor >= 0 && (flags & O_CREAT) && fstat(descriptor, &status) == 0 && status.st_size == 0
             && find_bad_offset(descriptor, control_path) >= 0) {
         unlink(control_path);
+    }
+    if (strstr(path, ".partial") != NULL) {
+        partial_descriptor = descriptor;
     }
     return descriptor;
 }

@@ -160,8 +160,25 @@ class HttpApiTest {
                             .get("node")
                             .asText())
                     .isEqualTo(node.name());
-            assertThat(CLUSTER.sendGet(node.name(), "/metrics").body()).contains("# TYPE shardfence_");
+            assertEverySampleHasAType(CLUSTER.sendGet(node.name(), "/metrics").body());
         }
+    }
+
+    private static void assertEverySampleHasAType(String metrics) {
+        List<String> declaredNames = new ArrayList<>();
+        List<String> sampleNames = new ArrayList<>();
+        for (String line : metrics.lines().toList()) {
+            String[] fields = line.split("[ {]", -1);
+            if (line.matches("# TYPE shardfence_\\w+ (gauge|counter)")) {
+                declaredNames.add(fields[2]);
+            } else if (line.matches("# TYPE shardfence_\\w+ histogram")) {
+                declaredNames.addAll(List.of(fields[2] + "_bucket", fields[2] + "_count", fields[2] + "_sum"));
+            } else if (!line.startsWith("#")) {
+                sampleNames.add(fields[0]);
+            }
+        }
+        assertThat(declaredNames).doesNotHaveDuplicates();
+        assertThat(sampleNames).isNotEmpty().isSubsetOf(declaredNames);
     }
 
     @ParameterizedTest

@@ -14,11 +14,13 @@ import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.api.local.LocalClusterOptions;
 import io.shardfence.api.salvage.CheckedReplicaReader;
 import io.shardfence.cli.fixture.DiskCopies;
+import io.shardfence.cli.fixture.FaultyDisk;
 import io.shardfence.cli.fixture.TestCluster;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.wire.SalvageRows;
 import io.shardfence.protocol.wire.Topology;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -145,6 +147,34 @@ class RollbackDuringCommandTest {
                     }))
                     .hasMessageContaining("no longer contains an entry");
         }
+        assertThat(output.getParent()).isEmptyDirectory();
+    }
+
+    @Test
+    void snapshotCommandFailsAfterARollbackDuringItsDownload() throws Exception {
+        cluster.runJson(0, "stop");
+        disks.saveDisks();
+        try (ShardfenceClient client = connectClient()) {
+            writeRows(client, "lost");
+        }
+        Path output = directory.resolve("snapshots/0.snapshot");
+        Path log = directory.resolve("snapshot.log");
+        FaultyDisk disk = new FaultyDisk(cluster);
+        disk.hangPartialWrites();
+
+        Process command = disk.startCommand(
+                ProcessBuilder.Redirect.to(log.toFile()), "snapshot", "--shard=0", "--output=" + output, "--timeout=5m");
+        try {
+            TestCluster.waitUntil("the first write to the file", () -> disk.hasBlockedWrite() || !command.isAlive());
+            assertThat(disk.hasBlockedWrite()).as(Files.readString(log)).isTrue();
+            disks.restoreDisks();
+            disk.resumePartialWrites();
+
+            assertThat(command.waitFor()).isEqualTo(75);
+        } finally {
+            command.destroyForcibly();
+        }
+        assertThat(log).content().contains("no longer contains an entry");
         assertThat(output.getParent()).isEmptyDirectory();
     }
 
