@@ -75,6 +75,41 @@ class CommitWitnessTest {
         cluster.waitForConvergence(GROUP);
     }
 
+    /** A commit needs only one witness, so the other proves nothing. */
+    @Test
+    void witnessThatMissedACommitDoesNotReplaceItsOnlyHolder() {
+        FakeDisk oldDisk = cluster.getNode(2).disk.copy();
+        cluster.crashNode(5);
+        commitWithoutThirdVoter();
+        assertThat(cluster.getNode(1).host.getCommitWitnesses(GROUP)).containsExactly(4, 5);
+        cutPower();
+        cluster.startNode(2, oldDisk);
+        List.of(3, 5, 6).forEach(cluster::restartNode);
+
+        assertThat(observeWait(2).getMissingNodesList()).containsExactly(1);
+
+        cluster.restartNode(1);
+        cluster.commitCommands(1);
+        cluster.waitForConvergence(GROUP);
+    }
+
+    /** The third voter would recover through the former witnesses, which must therefore know of the change. */
+    @Test
+    void newWitnessAloneDoesNotCommitTheChangeOfWitnesses() {
+        cluster.crashNode(3);
+        cluster.crashNode(4);
+        Runnable stopDropping = cluster.dropMessages((sender, receiver, message) -> receiver == 5 && isSixthNodeAWitness());
+        cluster.waitUntil(this::isSixthNodeAWitness);
+        long changeIndex = cluster.getReplica(1).log.memberships.getLatest().getIndex();
+
+        cluster.scheduler.runFor(OBSERVATION_MS);
+
+        assertThat(cluster.getHistory(GROUP).getLastIndex()).isLessThan(changeIndex);
+        assertThat(cluster.getReplica(1).state.commitIndex).isLessThan(changeIndex);
+        stopDropping.run();
+        waitForWitnesses(5, 6);
+    }
+
     @Test
     void reportsTheLossOfTwoOldDisksAndGoesOnOnlyAfterAnOverride() {
         List<FakeDisk> oldDisks =
@@ -250,6 +285,10 @@ class CommitWitnessTest {
         cluster.restartNode(1);
 
         assertThat(observeWait(2).getMissingNodesList()).containsExactly(3);
+    }
+
+    private boolean isSixthNodeAWitness() {
+        return cluster.getReplica(1).log.memberships.getLatest().getCommitWitnessesList().contains(6);
     }
 
     private long commitWithoutThirdVoter() {

@@ -1,5 +1,7 @@
 package io.shardfence.coordinator.leader;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import io.shardfence.protocol.wire.OutcomeStatus;
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_RETRYABLE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -60,6 +62,24 @@ class WitnessShardsTest {
         cluster.shards.silentShards.remove(3);
         cluster.runSuccessfully(command);
         assertThat(readOutcome(command).getOutcome().getStatus()).isEqualTo(OUTCOME_STATUS_OK);
+    }
+
+    /** Each outcome is a promise: that the job never begins, or that it has committed. */
+    @ParameterizedTest
+    @EnumSource(names = {"OUTCOME_STATUS_NOT_FOUND", "OUTCOME_STATUS_TOO_LATE"})
+    void abortWithoutARunningJobIsRetryableUntilAMajorityHasLoggedIt(OutcomeStatus expectedStatus) {
+        if (expectedStatus == OutcomeStatus.OUTCOME_STATUS_TOO_LATE) {
+            cluster.runSuccessfully(Commands.createReshard("job", "0%..100%", 1));
+            cluster.releaseInitialHold();
+            cluster.waitUntilCommitted("job");
+        }
+        Command abort = Commands.createAbort("abort", "job");
+        cluster.shards.silentShards.addAll(List.of(2, 3));
+
+        assertThat(cluster.runCommand(abort).getOutcome().getStatus()).isEqualTo(OUTCOME_STATUS_RETRYABLE);
+
+        cluster.shards.silentShards.remove(3);
+        assertThat(cluster.runCommand(abort).getOutcome().getStatus()).isEqualTo(expectedStatus);
     }
 
     @Test

@@ -390,6 +390,17 @@ class ShardReplicaTest {
         assertThat(takeResultCode()).isEqualTo(ResultCode.RESULT_CODE_NO_MATCH);
     }
 
+    /** A read transaction compares this count around its point reads, which such an entry can make inconsistent without a write. */
+    @Test
+    void directiveChangesTheChangeCountOfEveryRow() {
+        long changeCount = shard.getState().getChangeCount(0);
+
+        shard.onDirective(createDirective(2).build());
+        replica.commitProposals(shard);
+
+        assertThat(shard.getState().getChangeCount(0)).isNotEqualTo(changeCount);
+    }
+
     @Test
     void scanEndsBeforeAFrozenChunk() {
         CopyDirective.Builder frozen = ScriptedShard.createCopy(1, 0, 1, 1, MovePhase.MOVE_PHASE_FREEZE).toBuilder()

@@ -1,5 +1,6 @@
 package io.shardfence.storage.segment;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.storage.LogModel;
@@ -73,6 +74,43 @@ class PowerFailureTest {
             while (interruptsLaterWrites && random.nextBoolean()) {
                 writeFiles(interruptRecovery(random));
             }
+        }
+    }
+
+    /** The file has its new name, but still the slots and records of the segment that it held before. */
+    @Test
+    void recycledFileWithoutNewPagesEndsTheLog() throws IOException {
+        Random random = new Random(1);
+        Map<Path, byte[]> oldFiles;
+        Map<Path, byte[]> newFiles;
+        List<LogModel> states;
+        int segmentBytes = 20_000;
+        do {
+            try (SegmentedLogStore store = new SegmentedLogStore(directory, tasks, segmentBytes)) {
+                performCommit(store, LogModel.recoverContents(store), random);
+            }
+            try (SegmentedLogStore store = new SegmentedLogStore(directory, this::executeWriterTask, segmentBytes)) {
+                LogModel model = LogModel.recoverContents(store);
+                oldFiles = readFiles();
+                states = performCommit(store, model, random);
+            }
+            newFiles = readFiles();
+        } while (listPaths(oldFiles, ".free").isEmpty()
+                || !newFiles.containsKey(findNewestSegment(oldFiles))
+                || findNewestSegment(newFiles).equals(findNewestSegment(oldFiles)));
+
+        Path endedSegment = findNewestSegment(oldFiles);
+        List<Path> segments = listPaths(newFiles, ".log");
+        oldFiles.put(endedSegment, newFiles.get(endedSegment));
+        oldFiles.put(
+                segments.get(segments.indexOf(endedSegment) + 1),
+                oldFiles.remove(listPaths(oldFiles, ".free").get(0)));
+        writeFiles(oldFiles);
+
+        try (SegmentedLogStore store = new SegmentedLogStore(directory, tasks, segmentBytes)) {
+            assertThat(states.contains(LogModel.recoverContents(store)))
+                    .as("the state is that after a prefix of the commit")
+                    .isTrue();
         }
     }
 
