@@ -1,5 +1,8 @@
 package io.shardfence.simulator;
 
+import java.util.Optional;
+import io.shardfence.simulator.cluster.SimulatedCluster;
+import io.shardfence.simulator.cluster.SimulatedNode;
 import static io.shardfence.protocol.wire.OperationKind.OPERATION_KIND_GET;
 import static io.shardfence.protocol.wire.OperationKind.OPERATION_KIND_SET;
 import static io.shardfence.protocol.wire.OperationKind.OPERATION_KIND_SET_IF_ABSENT;
@@ -93,6 +96,24 @@ class TransactionTest {
         moveChunks("0%..100%", recipient);
 
         assertThat(runStep(SET, watch)).isEqualTo(TagTransaction.WATCH_FAILED);
+    }
+
+    /** The watch's server leads the key again, but has not seen the write. */
+    @Test
+    void writeThroughAnotherLeaderFailsTheWatch() {
+        SimulatedCluster cluster = simulation.getCluster();
+        KeyWatch watch = watchKey();
+        SimulatedNode leader = cluster.findShardLeader(0).orElseThrow();
+        network.isolateNodes(List.of(leader.getId()));
+        simulation.getScheduler().runFor(3_000);
+        assertThat(runOperation(otherRouter, OPERATION_KIND_SET, INITIAL).status())
+                .isEqualTo(Status.OK);
+        network.unblockAllLinks();
+        simulation.getScheduler().runFor(3_000);
+        simulation.waitUntil("the first leader leads again", () -> cluster.findShardLeader(0).equals(Optional.of(leader)));
+
+        assertThat(runStep(SET, watch)).isEqualTo(TagTransaction.WATCH_FAILED);
+        assertThat(readRow()).isEqualTo(INITIAL);
     }
 
     @Test

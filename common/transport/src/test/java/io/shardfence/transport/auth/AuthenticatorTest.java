@@ -52,6 +52,24 @@ class AuthenticatorTest {
         assertThat(principal.hasPermission(Permission.CONNECT)).isFalse();
     }
 
+    /** A node can miss the table between a user's removal and its addition with another role. */
+    @Test
+    void changeOfTheRoleClosesTheConnectionsOfAnUnchangedPassword() {
+        setUser(createPassword("secret"));
+        EmbeddedChannel channel = new EmbeddedChannel();
+        logIn("ada", "secret").attachChannel(channel);
+
+        authenticator.setUserTable(UserTable.newBuilder()
+                .addUsers(User.newBuilder()
+                        .setName("ada")
+                        .setRole(UserRole.USER_ROLE_READER)
+                        .addPasswords(createPassword("secret")))
+                .build());
+
+        assertThat(isOpen(channel)).isFalse();
+        assertThat(logIn("ada", "secret").hasPermission(Permission.WRITE_ROWS)).isFalse();
+    }
+
     @Test
     void passwordNeedsItsOwnNameAndIsNotItsHash() {
         setUser(createPassword("secret"));

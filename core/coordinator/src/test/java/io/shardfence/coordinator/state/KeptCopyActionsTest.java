@@ -126,6 +126,16 @@ class KeptCopyActionsTest {
         assertThat(large.tryOpenMove(5, 2, 1, "")).isTrue();
     }
 
+    /** Chunks 4 to 7 are already on the reshard's target, so they have no copy, and only its reservation holds them. */
+    @Test
+    void runMayNotEndInTheRangeOfAReshard() {
+        StateScript large = new StateScript(8, 8, 0);
+        large.runCommand(Commands.createReshard("job", "25%..100%", 0));
+
+        assertThat(tryOpenRun(large, 2, 5)).isFalse();
+        assertThat(tryOpenRun(large, 2, 4)).isTrue();
+    }
+
     private static boolean tryOpenRun(StateScript script, int start, int end) {
         return script.applyAction(CoordinatorAction.newBuilder()
                         .setOpenMove(OpenMove.newBuilder()

@@ -1,5 +1,6 @@
 package io.shardfence.backup.repository;
 
+import io.shardfence.protocol.wire.PartSummary;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -61,6 +62,20 @@ class BackupVerifierTest {
 
         assertThat(verifyNew(id, 0)).isOne();
         assertThat(verifyNew(id, 0)).isZero();
+    }
+
+    /** A repeated upload writes another part into the same directory. */
+    @Test
+    void recordOfAnotherPartInTheSameDirectoryCountsAsNone() throws Exception {
+        String id = backups.addBackup(true);
+        PartSummary part = FileCheck.listParts(
+                        backups.repository, backups.catalog.readManifest(id).getLayersList())
+                .get(0);
+        PartSummary.Builder otherPart = part.toBuilder();
+        otherPart.getPartBuilder().setHash(part.getPart().getHash() + 1);
+        new VerificationRecords(backups.repository, NOW_US).writeRecord(otherPart.build());
+
+        assertThat(verifyNew(id, 0)).isOne();
     }
 
     @Test

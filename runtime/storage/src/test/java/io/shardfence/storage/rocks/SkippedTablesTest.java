@@ -109,6 +109,34 @@ class SkippedTablesTest {
         assertChanges(version);
     }
 
+    /** The log's replay marks a version that this store has skipped, when rows of a later one are already in files. */
+    @Test
+    void versionBelowAMarkedOneGetsNoMark() {
+        version++;
+        raiseVersion();
+        writeRow(7);
+        restartStore();
+
+        driver.store.markVersion(RANGE, version - 1);
+
+        assertChanges(version - 1);
+    }
+
+    /** A crash loses the files whose numbers were not in the manifest yet, and later files get those numbers again. */
+    @Test
+    void markAboveTheNumbersOfTheRestartedStoreHidesNoLaterFile() {
+        StateDatabase database = driver.store.getDatabase();
+        version++;
+        database.marks.updateMarks(
+                RANGE, marks -> marks.addMark(version, database.tableNumbers.getHighestNumber() + 1_000));
+        restartStore();
+
+        writeRow(7);
+        driver.flush();
+
+        assertChanges(version);
+    }
+
     @Test
     void withdrawnMarkStaysWithdrawnAfterARestart() {
         raiseVersion();
