@@ -1,5 +1,13 @@
 package io.shardfence.shard.node;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import io.shardfence.protocol.Positions;
+import io.shardfence.protocol.env.ReadPermit;
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+import io.shardfence.protocol.env.VersionRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -414,6 +422,35 @@ class ShardReplicaTest {
         completeRead(true);
 
         assertThat(takeQueryReply().getNext().getPosition()).isEqualTo(new ChunkSpace(CHUNK_COUNT).getFirstPosition(2));
+    }
+
+    /** The rows of a closed replica are deleted, so its permit would report them as absent. */
+    @Test
+    void closedReplicaRevokesItsReadPermits() {
+        ByteString key = ByteString.copyFromUtf8("key");
+        List<ReadPermit> permits = new ArrayList<>();
+        shard.requestReadPermit(new long[] {Positions.hashKey(key)}, permits::add);
+        completeRead(true);
+        // The fake store misses one cached read in eight.
+        Supplier<Stream<ReadPermit.CachedRow>> reads =
+                () -> Stream.generate(() -> permits.get(0).readRow(0, key, 0)).limit(40);
+        assertThat(reads.get()).anyMatch(Objects::nonNull);
+
+        shard.close();
+
+        assertThat(reads.get()).containsOnlyNulls();
+    }
+
+    /** Its coordinators have lost the finalization, but this shard may have applied entries of the later version. */
+    @Test
+    void directiveDoesNotLowerTheClusterVersion() {
+        int version = VersionRange.SUPPORTED.max();
+        shard.onDirective(createDirective(2).setClusterVersion(version).build());
+        shard.onDirective(createDirective(3).setClusterVersion(version - 1).build());
+        replica.commitProposals(shard);
+
+        assertThat(shard.getState().getFence().getSequence()).isEqualTo(3);
+        assertThat(shard.getState().getClusterVersion()).isEqualTo(version);
     }
 
     @Test

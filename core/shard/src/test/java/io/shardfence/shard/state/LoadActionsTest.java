@@ -93,6 +93,19 @@ class LoadActionsTest {
         assertThat(shard.countStoredRows()).isEqualTo(ROW_COUNT);
     }
 
+    /** A switch would give the rows the version from before the cut, and the next incremental backup would omit them. */
+    @Test
+    void importThatSpansACutIsMerged() throws IOException {
+        beginLoad(LoadMode.LOAD_MODE_OVERWRITE_ROWS);
+        long segmentId = stageSegment(ROWS);
+        ShardEntry.Builder cut = ShardEntry.newBuilder();
+        cut.getTakeCutBuilder();
+        new LoadActions(shard.state).onEntryApplied(++index, cut.build());
+
+        assertThat(commitSegment(segmentId)).isGreaterThan(1);
+        assertThat(shard.countStoredRows()).isEqualTo(ROW_COUNT);
+    }
+
     @Test
     void segmentThatIsPartlyMergedIsNotDropped() throws IOException {
         shard.writeRows(2_000, "existing");
