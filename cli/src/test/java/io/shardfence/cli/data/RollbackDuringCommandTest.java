@@ -163,7 +163,11 @@ class RollbackDuringCommandTest {
         disk.hangPartialWrites();
 
         Process command = disk.startCommand(
-                ProcessBuilder.Redirect.to(log.toFile()), "snapshot", "--shard=0", "--output=" + output, "--timeout=5m");
+                ProcessBuilder.Redirect.to(log.toFile()),
+                "snapshot",
+                "--shard=0",
+                "--output=" + output,
+                "--timeout=5m");
         try {
             TestCluster.waitUntil("the first write to the file", () -> disk.hasBlockedWrite() || !command.isAlive());
             assertThat(disk.hasBlockedWrite()).as(Files.readString(log)).isTrue();

@@ -1,21 +1,22 @@
 package io.shardfence.transport;
 
-import java.util.ArrayList;
-import io.shardfence.transport.auth.Authenticator;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardfence.protocol.Users;
 import io.shardfence.protocol.wire.DataRequest;
 import io.shardfence.protocol.wire.Envelope;
-import java.util.List;
 import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.OperationKind;
-import io.shardfence.transport.auth.Principal;
 import io.shardfence.protocol.wire.ResultCode;
-import org.junit.jupiter.api.Test;
 import io.shardfence.protocol.wire.User;
 import io.shardfence.protocol.wire.UserRole;
 import io.shardfence.protocol.wire.UserTable;
-import io.shardfence.protocol.Users;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import io.shardfence.transport.auth.Authenticator;
+import io.shardfence.transport.auth.Principal;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class ClientAccessTest {
     private static final Operation SET = Operation.newBuilder()

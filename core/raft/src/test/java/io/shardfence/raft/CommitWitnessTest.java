@@ -98,7 +98,8 @@ class CommitWitnessTest {
     void newWitnessAloneDoesNotCommitTheChangeOfWitnesses() {
         cluster.crashNode(3);
         cluster.crashNode(4);
-        Runnable stopDropping = cluster.dropMessages((sender, receiver, message) -> receiver == 5 && isSixthNodeAWitness());
+        Runnable stopDropping =
+                cluster.dropMessages((sender, receiver, message) -> receiver == 5 && isSixthNodeAWitness());
         cluster.waitUntil(this::isSixthNodeAWitness);
         long changeIndex = cluster.getReplica(1).log.memberships.getLatest().getIndex();
 
@@ -288,7 +289,12 @@ class CommitWitnessTest {
     }
 
     private boolean isSixthNodeAWitness() {
-        return cluster.getReplica(1).log.memberships.getLatest().getCommitWitnessesList().contains(6);
+        return cluster.getReplica(1)
+                .log
+                .memberships
+                .getLatest()
+                .getCommitWitnessesList()
+                .contains(6);
     }
 
     private long commitWithoutThirdVoter() {

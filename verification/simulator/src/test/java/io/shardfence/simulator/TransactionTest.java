@@ -1,8 +1,5 @@
 package io.shardfence.simulator;
 
-import java.util.Optional;
-import io.shardfence.simulator.cluster.SimulatedCluster;
-import io.shardfence.simulator.cluster.SimulatedNode;
 import static io.shardfence.protocol.wire.OperationKind.OPERATION_KIND_GET;
 import static io.shardfence.protocol.wire.OperationKind.OPERATION_KIND_SET;
 import static io.shardfence.protocol.wire.OperationKind.OPERATION_KIND_SET_IF_ABSENT;
@@ -28,8 +25,11 @@ import io.shardfence.routing.TagTransaction;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.RuleSet;
 import io.shardfence.simulator.cluster.SimulatedClient;
+import io.shardfence.simulator.cluster.SimulatedCluster;
+import io.shardfence.simulator.cluster.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -110,7 +110,8 @@ class TransactionTest {
                 .isEqualTo(Status.OK);
         network.unblockAllLinks();
         simulation.getScheduler().runFor(3_000);
-        simulation.waitUntil("the first leader leads again", () -> cluster.findShardLeader(0).equals(Optional.of(leader)));
+        simulation.waitUntil(
+                "the first leader leads again", () -> cluster.findShardLeader(0).equals(Optional.of(leader)));
 
         assertThat(runStep(SET, watch)).isEqualTo(TagTransaction.WATCH_FAILED);
         assertThat(readRow()).isEqualTo(INITIAL);

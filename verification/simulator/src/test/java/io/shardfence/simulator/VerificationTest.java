@@ -1,21 +1,23 @@
 package io.shardfence.simulator;
 
-import org.junit.jupiter.api.BeforeEach;
-import io.shardfence.protocol.wire.ClusterHistory;
-import io.shardfence.protocol.wire.Envelope;
-import io.shardfence.protocol.env.Environment;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.shardfence.fakes.FakeDisk;
 import io.shardfence.fakes.FakeNetwork;
 import io.shardfence.fakes.FakeProcess;
 import io.shardfence.fakes.FakeScheduler;
 import io.shardfence.protocol.NodeHistory;
+import io.shardfence.protocol.Verification;
+import io.shardfence.protocol.env.Environment;
+import io.shardfence.protocol.env.Tracer;
+import io.shardfence.protocol.wire.ClusterHistory;
+import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
-import org.junit.jupiter.api.Test;
 import io.shardfence.protocol.wire.Topology;
-import io.shardfence.protocol.env.Tracer;
-import io.shardfence.protocol.Verification;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
 /** A reply proves only that the history was in use after its request. Node 1 asks, and the test replies as node 2. */
 class VerificationTest {
     private static final int PEER = 2;

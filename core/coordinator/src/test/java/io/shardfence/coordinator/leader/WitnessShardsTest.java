@@ -1,7 +1,5 @@
 package io.shardfence.coordinator.leader;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import io.shardfence.protocol.wire.OutcomeStatus;
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_RETRYABLE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,6 +19,7 @@ import io.shardfence.protocol.wire.CommandReply;
 import io.shardfence.protocol.wire.GroupProblem;
 import io.shardfence.protocol.wire.Hold;
 import io.shardfence.protocol.wire.OutcomeQuery;
+import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.ShardStatus;
 import io.shardfence.protocol.wire.Topology;
 import java.util.List;
@@ -28,6 +27,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Shards 0 and 1 exchange chunks, and shards 2 to 4 are the witnesses. */

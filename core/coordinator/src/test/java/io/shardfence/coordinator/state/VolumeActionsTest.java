@@ -1,13 +1,15 @@
 package io.shardfence.coordinator.state;
 
-import io.shardfence.protocol.wire.Command;
-import io.shardfence.fakes.Commands;
-import io.shardfence.protocol.wire.CoordinatorAction;
-import java.util.List;
-import io.shardfence.protocol.wire.OutcomeStatus;
-import io.shardfence.coordinator.fixture.StateScript;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardfence.coordinator.fixture.StateScript;
+import io.shardfence.fakes.Commands;
+import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.CoordinatorAction;
+import io.shardfence.protocol.wire.OutcomeStatus;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
 class VolumeActionsTest {
     private static final int NODE = 1;
 

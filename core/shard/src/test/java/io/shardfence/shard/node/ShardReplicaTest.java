@@ -1,13 +1,5 @@
 package io.shardfence.shard.node;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Objects;
-import io.shardfence.protocol.Positions;
-import io.shardfence.protocol.env.ReadPermit;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import io.shardfence.protocol.env.VersionRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -16,6 +8,7 @@ import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.RowChecksums;
 import io.shardfence.protocol.env.ReadPermit;
 import io.shardfence.protocol.env.StateStore;
+import io.shardfence.protocol.env.VersionRange;
 import io.shardfence.protocol.wire.CopyBatch;
 import io.shardfence.protocol.wire.CopyCursor;
 import io.shardfence.protocol.wire.CopyDirective;
@@ -43,6 +36,9 @@ import io.shardfence.shard.state.ScriptedShard;
 import io.shardfence.shard.state.ShardState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,10 +1,10 @@
 package io.shardfence.backup.repository;
 
-import io.shardfence.protocol.wire.PartSummary;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shardfence.backup.store.ObjectStore;
+import io.shardfence.protocol.wire.PartSummary;
 import io.shardfence.protocol.wire.PrunePlan;
 import io.shardfence.protocol.wire.PruneSpec;
 import io.shardfence.protocol.wire.VerifyItem;
