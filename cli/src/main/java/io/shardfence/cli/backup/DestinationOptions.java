@@ -36,7 +36,7 @@ final class DestinationOptions {
             paramLabel = "DURATION",
             converter = Durations.class,
             description =
-                    "How long one attempt at the cut may pause writes, up to 4s (default: 200ms, which a job raises to what recent cuts have needed).")
+                    "How long one attempt at the cut may pause writes, up to 4s (default: 200ms, which a job raises up to 1.5s if cuts need that).")
     private @Nullable Duration maxPause;
 
     Duration getMaxPause() {

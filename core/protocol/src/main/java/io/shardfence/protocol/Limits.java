@@ -26,8 +26,11 @@ public final class Limits {
     public static final long MIN_LATENCY_BUDGET_US = 100;
     public static final long MAX_LATENCY_BUDGET_US = 60_000_000;
 
-    /** How long a backup's cut may ask a shard to pause its writes. A write then still has most of its default timeout. */
+    /** How long a backup's cut may ask a shard to pause its writes, if the operator says so. */
     public static final int MAX_CUT_PAUSE_MS = 4_000;
+
+    /** How far a job raises that pause by itself. A router fails a RESP write that has waited for 1.8 s. */
+    public static final int MAX_RAISED_CUT_PAUSE_MS = 1_500;
 
     public static final long MIN_BACKUP_INTERVAL_MS = 1_000;
     public static final long MAX_BACKUP_INTERVAL_MS = 366 * 86_400_000L;

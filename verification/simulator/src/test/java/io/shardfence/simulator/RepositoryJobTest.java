@@ -1,5 +1,6 @@
 package io.shardfence.simulator;
 
+import io.shardfence.protocol.Limits;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.checker.OperationType;
@@ -569,7 +570,7 @@ class RepositoryJobTest {
         BackupSpec.Builder spec = BackupSpec.newBuilder().setMaxPauseMs(200).setRaisesPause(true);
         assertThat(runBackupUnderWrites("first", spec).getState()).isEqualTo(JobState.JOB_STATE_COMMITTED);
         int raisedPauseMs = requests.get(requests.size() - 1).getMaxPauseMs();
-        assertThat(raisedPauseMs).isGreaterThan(1_200);
+        assertThat(raisedPauseMs).isEqualTo(Limits.MAX_RAISED_CUT_PAUSE_MS);
         assertThat(requests).extracting(TakeCut::getAttempt).containsOnly(1, 2, 3);
 
         crashCoordinatorLeader();

@@ -11,7 +11,7 @@ final class CutPause {
     /** One failed attempt may be due to one election, and does not show that the pause is too short. */
     private static final int ATTEMPTS_PER_PAUSE = 2;
     /** A job makes this many attempts with the longest pause, also after its timeout. */
-    private static final int ATTEMPTS_AT_MAX_PAUSE = 4;
+    private static final int ATTEMPTS_AT_MAX_PAUSE = 10;
     /** A pause is this many times the duration of an attempt, because the slowest shard differs from one to the next. */
     private static final int PAUSE_PER_DURATION = 2;
 
@@ -36,11 +36,11 @@ final class CutPause {
     boolean recordFailure(long durationMs) {
         failureCount++;
         minDurationMs = Math.min(minDurationMs, durationMs);
-        if (!spec.getRaisesPause() || failureCount < ATTEMPTS_PER_PAUSE || pauseMs == Limits.MAX_CUT_PAUSE_MS) {
+        if (!spec.getRaisesPause() || failureCount < ATTEMPTS_PER_PAUSE || pauseMs >= Limits.MAX_RAISED_CUT_PAUSE_MS) {
             return false;
         }
         pauseMs = (int)
-                Math.min(Limits.MAX_CUT_PAUSE_MS, PAUSE_PER_DURATION * Math.max(1, Math.max(pauseMs, minDurationMs)));
+                Math.min(Limits.MAX_RAISED_CUT_PAUSE_MS, PAUSE_PER_DURATION * Math.max(1, Math.max(pauseMs, minDurationMs)));
         failureCount = 0;
         minDurationMs = Long.MAX_VALUE;
         return true;

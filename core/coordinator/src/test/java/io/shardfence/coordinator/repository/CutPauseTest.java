@@ -21,21 +21,21 @@ class CutPauseTest {
     }
 
     @Test
-    void attemptsEndOnlyAfterFourWithTheLongestPause() {
+    void attemptsEndOnlyAfterTenWithTheLongestPause() {
         CutPause pause = new CutPause(DEFAULT_SPEC, 0);
         int maxPauseAttemptCount = 0;
         for (int count = 0; count < 100 && pause.requiresMoreAttempts(); count++) {
-            maxPauseAttemptCount += pause.getPauseMs() == Limits.MAX_CUT_PAUSE_MS ? 1 : 0;
+            maxPauseAttemptCount += pause.getPauseMs() == Limits.MAX_RAISED_CUT_PAUSE_MS ? 1 : 0;
             pause.recordFailure(10);
         }
 
-        assertThat(maxPauseAttemptCount).isEqualTo(4);
+        assertThat(maxPauseAttemptCount).isEqualTo(10);
     }
 
     @Test
     void fastCutsLowerThePauseToTheDefaultAndSlowOnesKeepIt() {
-        assertThat(new CutPause(DEFAULT_SPEC, 2_000).computeNextPauseMs(1_500)).isEqualTo(2_000);
-        assertThat(new CutPause(DEFAULT_SPEC, 2_000).computeNextPauseMs(10)).isEqualTo(1_500);
+        assertThat(new CutPause(DEFAULT_SPEC, 1_200).computeNextPauseMs(900)).isEqualTo(1_200);
+        assertThat(new CutPause(DEFAULT_SPEC, 1_200).computeNextPauseMs(10)).isEqualTo(900);
         assertThat(new CutPause(DEFAULT_SPEC, 150).getPauseMs()).isEqualTo(200);
     }
 
