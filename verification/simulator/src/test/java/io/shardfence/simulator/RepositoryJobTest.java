@@ -1,11 +1,11 @@
 package io.shardfence.simulator;
 
-import io.shardfence.protocol.Limits;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.checker.OperationType;
 import io.shardfence.coordinator.state.ScheduledRecords;
 import io.shardfence.fakes.Commands;
+import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.env.Tracer;

@@ -39,8 +39,8 @@ final class CutPause {
         if (!spec.getRaisesPause() || failureCount < ATTEMPTS_PER_PAUSE || pauseMs >= Limits.MAX_RAISED_CUT_PAUSE_MS) {
             return false;
         }
-        pauseMs = (int)
-                Math.min(Limits.MAX_RAISED_CUT_PAUSE_MS, PAUSE_PER_DURATION * Math.max(1, Math.max(pauseMs, minDurationMs)));
+        pauseMs = (int) Math.min(
+                Limits.MAX_RAISED_CUT_PAUSE_MS, PAUSE_PER_DURATION * Math.max(1, Math.max(pauseMs, minDurationMs)));
         failureCount = 0;
         minDurationMs = Long.MAX_VALUE;
         return true;
