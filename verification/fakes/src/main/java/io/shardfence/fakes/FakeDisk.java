@@ -1,6 +1,7 @@
 package io.shardfence.fakes;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.protocol.env.IngestionCapacity;
 import io.shardfence.protocol.env.HistoryStore;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.wire.ClusterHistory;
@@ -58,6 +59,7 @@ public final class FakeDisk implements HistoryStore {
     private long maxSyncDelayUs = 1_000;
     private boolean congested;
     private boolean writeStalled;
+    private IngestionCapacity ingestionCapacity = IngestionCapacity.UNLIMITED;
     private boolean flushHung;
     private boolean corrupt;
     private boolean logEndUnreadable;
@@ -191,6 +193,10 @@ public final class FakeDisk implements HistoryStore {
         this.congested = congested;
     }
 
+    public void setIngestionCapacity(IngestionCapacity ingestionCapacity) {
+        this.ingestionCapacity = ingestionCapacity;
+    }
+
     /** Makes the state store report that its queue of committed batches is at its limit. */
     public void setWriteStalled(boolean writeStalled) {
         this.writeStalled = writeStalled;
@@ -268,6 +274,10 @@ public final class FakeDisk implements HistoryStore {
 
     public boolean isCorrupt() {
         return corrupt;
+    }
+
+    IngestionCapacity getIngestionCapacity() {
+        return ingestionCapacity;
     }
 
     boolean isCongested() {

@@ -1,6 +1,7 @@
 package io.shardfence.fakes;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.protocol.env.IngestionCapacity;
 import io.shardfence.protocol.env.DamagedKeysException;
 import io.shardfence.protocol.env.DiskUsage;
 import io.shardfence.protocol.env.KeyRange;
@@ -344,6 +345,11 @@ public final class FakeStateStore implements StateStore {
     @Override
     public boolean isDiskNearlyFull() {
         return disk.isNearlyFull();
+    }
+
+    @Override
+    public IngestionCapacity requestIngestionCapacity() {
+        return disk.getIngestionCapacity();
     }
 
     @Override

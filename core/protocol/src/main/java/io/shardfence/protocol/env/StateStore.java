@@ -64,6 +64,9 @@ public interface StateStore extends KeyValueStore {
     /** Returns whether background work is so far behind that new load should be refused. */
     boolean isCongested();
 
+    /** Call it only for a file that waits for its ingestion, because the store then compacts faster. It changes without a notification. */
+    IngestionCapacity requestIngestionCapacity();
+
     /** Returns whether the disk is down to its reserve, so that growth should be refused. Deletions still work. */
     boolean isDiskNearlyFull();
 

@@ -25,6 +25,8 @@ public final class ReplicaTables {
     private static final int MAX_TABLE_COUNT = 32;
     /** A file whose entry has not come this long after the leader's last request is deleted. */
     private static final long ENTRY_TIMEOUT_MS = 30_000;
+    /** The leader repeats its requests several times within this time. */
+    private static final long ABANDONMENT_TIMEOUT_MS = 1_000;
 
     private final ServerContext server;
     private final ShardState state;
@@ -38,7 +40,31 @@ public final class ReplicaTables {
         adoptInheritedTables();
     }
 
-    TableState getState(long tableId) {
+    /** Returns the state for the leader. A held file counts as pending until the store can take it, so that its entry is not logged yet. */
+    TableState getReportedState(long tableId) {
+        TableState tableState = getState(tableId);
+        return tableState == TableState.TABLE_STATE_HELD && !canIngest(tableId) ? TableState.TABLE_STATE_PENDING : tableState;
+    }
+
+    private boolean canIngest(long tableId) {
+        return switch (server.store().requestIngestionCapacity()) {
+            case UNLIMITED -> true;
+            case ONE_FILE -> tables.values().stream().noneMatch(table -> table.ingesting) && tableId == findOldestRequestedId();
+            case NONE -> false;
+        };
+    }
+
+    /** A file that the leader no longer asks for stays until it expires, and must not keep the later ones waiting. */
+    private long findOldestRequestedId() {
+        long minExpiryTimeMs = server.getNowMs() + ENTRY_TIMEOUT_MS - ABANDONMENT_TIMEOUT_MS;
+        return tables.values().stream()
+                .filter(table -> table.expiryTimeMs >= minExpiryTimeMs)
+                .mapToLong(table -> table.request.getTable().getId())
+                .findFirst()
+                .orElse(0);
+    }
+
+    private TableState getState(long tableId) {
         Table table = tables.get(tableId);
         if (table == null) {
             return TableState.TABLE_STATE_PENDING;
@@ -145,7 +171,7 @@ public final class ReplicaTables {
         TableReply.Builder reply = TableReply.newBuilder()
                 .setShard(state.getShard())
                 .setTableId(tableId)
-                .setState(getState(tableId));
+                .setState(getReportedState(tableId));
         server.send(peer, Lane.DATA, Envelope.newBuilder().setTableReply(reply));
     }
 

@@ -46,7 +46,7 @@ final class TableStaging {
         TableRequest.Builder followerRequest = request.toBuilder();
         if (request.getTable().hasPacedByteCount()) {
             // Members that each waited for their own rate would burst at different times, and never hold the same file.
-            if (getState(self) != TableState.TABLE_STATE_HELD) {
+            if (!tables.holdsTable(request.getTable().getId())) {
                 return;
             }
             followerRequest.getTableBuilder().setPacedByteCount(0);
@@ -93,7 +93,7 @@ final class TableStaging {
 
     private TableState getState(int node) {
         return node == server.env().nodeId()
-                ? tables.getState(request.getTable().getId())
+                ? tables.getReportedState(request.getTable().getId())
                 : peerStates.getOrDefault(node, TableState.TABLE_STATE_PENDING);
     }
 }

@@ -34,7 +34,8 @@ public final class ScriptedServer {
     private static final long TIMEOUT_MS = 10_000;
 
     public final FakeScheduler scheduler = new FakeScheduler(1);
-    public final FakeStateStore store = FakeStateStore.createEmpty(scheduler);
+    public final FakeDisk disk = new FakeDisk(scheduler);
+    public final FakeStateStore store = new FakeStateStore(disk, scheduler.createProcess());
     public final ServerServices context;
     private final List<Envelope> messages = new ArrayList<>();
 

@@ -4,6 +4,7 @@ import static io.shardfence.shard.node.ScriptedServer.PEER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.fakes.FakeTableFiles;
+import io.shardfence.protocol.env.IngestionCapacity;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.TableExport;
 import io.shardfence.protocol.wire.CopyBatch;
@@ -21,6 +22,7 @@ import io.shardfence.protocol.wire.StagedCopy;
 import io.shardfence.protocol.wire.StagingReport;
 import io.shardfence.protocol.wire.TableFile;
 import io.shardfence.protocol.wire.TableReply;
+import io.shardfence.protocol.wire.TableRequest;
 import io.shardfence.protocol.wire.TableState;
 import io.shardfence.shard.state.Copy;
 import io.shardfence.shard.state.ScriptedShard;
@@ -69,6 +71,55 @@ class TableCopyTest {
         replyForTable(THIRD, table, TableState.TABLE_STATE_HELD);
 
         assertThat(getCursor().getAwaitsConfirmation()).isTrue();
+    }
+
+    @Test
+    void logNamesNoFileWhileTheStoreOfTheLeaderCannotTakeIt() {
+        server.disk.setIngestionCapacity(IngestionCapacity.NONE);
+        TableFile table = exportTable();
+        shard.onCopyRequest(1, createRequest(table));
+        replyForTable(PEER, table, TableState.TABLE_STATE_HELD);
+        replyForTable(THIRD, table, TableState.TABLE_STATE_HELD);
+        server.scheduler.runFor(60_000);
+        assertThat(getCursor().getAwaitsConfirmation()).isFalse();
+
+        server.disk.setIngestionCapacity(IngestionCapacity.UNLIMITED);
+        server.scheduler.runFor(500);
+
+        assertThat(getCursor().getAwaitsConfirmation()).isTrue();
+        assertThat(shard.getCompleteIndex()).isEqualTo(Long.MAX_VALUE);
+    }
+
+    @Test
+    void memberReportsOnlyTheFilesThatItsStoreCanTake() {
+        TableFile first = exportTable();
+        TableFile second = exportTable();
+        requestTables(first, second);
+        server.scheduler.runFor(100);
+        assertThat(requestTables(first, second)).containsExactly(first.getId(), second.getId());
+
+        server.disk.setIngestionCapacity(IngestionCapacity.NONE);
+        assertThat(requestTables(first, second)).isEmpty();
+
+        server.disk.setIngestionCapacity(IngestionCapacity.ONE_FILE);
+        assertThat(requestTables(first, second)).containsExactly(first.getId());
+
+        server.scheduler.runFor(2_000);
+        assertThat(requestTables(second)).containsExactly(second.getId());
+    }
+
+    @Test
+    void entryThatWasLoggedEarlierIsIngestedWhateverTheCapacity() {
+        TableFile table = exportTable();
+        requestTables(table);
+        server.scheduler.runFor(100);
+        server.disk.setIngestionCapacity(IngestionCapacity.NONE);
+
+        logRequest(createRequest(table));
+        server.scheduler.runFor(500);
+
+        assertThat(getCursor().getAwaitsConfirmation()).isTrue();
+        assertThat(shard.getCompleteIndex()).isEqualTo(Long.MAX_VALUE);
     }
 
     @Test
@@ -447,6 +498,26 @@ class TableCopyTest {
         server.store.openSnapshot(range).exportTable(List.of(range), 0, new byte[] {4}, 100, exports::add);
         server.scheduler.waitUntil(() -> !exports.isEmpty(), 10_000);
         return exports.get(0).table();
+    }
+
+    /** Asks for {@code tables} as a leader would, and returns the ids of those that the immediate replies report as held. */
+    private List<Long> requestTables(TableFile... tables) {
+        server.drainMessages(Envelope::hasTableReply);
+        for (TableFile table : tables) {
+            shard.onTableRequest(
+                    PEER,
+                    TableRequest.newBuilder()
+                            .setShard(1)
+                            .setCopyId(COPY_ID)
+                            .setTable(table)
+                            .addSources(1)
+                            .build());
+        }
+        return server.drainMessages(Envelope::hasTableReply).stream()
+                .map(Envelope::getTableReply)
+                .filter(reply -> reply.getState() == TableState.TABLE_STATE_HELD)
+                .map(TableReply::getTableId)
+                .toList();
     }
 
     private CopyRequest createRequest(TableFile table) {

@@ -1,6 +1,7 @@
 package io.shardfence.storage.rocks;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.protocol.env.IngestionCapacity;
 import io.shardfence.protocol.env.DamagedKeysException;
 import io.shardfence.protocol.env.DiskUsage;
 import io.shardfence.protocol.env.KeyRange;
@@ -375,6 +376,11 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     public boolean isCongested() {
         return (isOverlayFull() && overlay.getOldestBatchAgeMs() >= CONGESTED_BATCH_AGE_MS)
                 || reader.getQueuedKeyCount() >= CONGESTED_READ_COUNT;
+    }
+
+    @Override
+    public IngestionCapacity requestIngestionCapacity() {
+        return monitor.requestIngestionCapacity();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.shardfence.storage.rocks.monitor;
 
+import io.shardfence.protocol.env.IngestionCapacity;
 import io.shardfence.protocol.env.DiskUsage;
 import io.shardfence.protocol.env.TokenBucket;
 import io.shardfence.storage.rocks.database.BackgroundErrors;
@@ -59,6 +60,7 @@ public final class BackgroundMonitor {
     private final StoreThreads threads;
     private final BackgroundErrors errors;
     private final StoreDisk disk;
+    private final IngestionGate ingestionGate = new IngestionGate(getNowMs());
     private final AtomicLong writtenByteCount = new AtomicLong();
     private final AtomicLong ingestedByteCount = new AtomicLong();
     private final AtomicInteger reclaimingCount = new AtomicInteger();
@@ -100,6 +102,10 @@ public final class BackgroundMonitor {
 
     public void recordIngestion(long byteCount) {
         ingestedByteCount.addAndGet(byteCount);
+    }
+
+    public IngestionCapacity requestIngestionCapacity() {
+        return ingestionGate.requestCapacity(database.level0Compactions.isRunning(), getNowMs());
     }
 
     public void beginReclaiming() {
@@ -171,6 +177,7 @@ public final class BackgroundMonitor {
                 level0FileCount,
                 (double) level0CompactionBytes / maxLevel0CompactionBytes,
                 (double) upperLevelBytes / Math.max(1, spareBytes));
+        ingestionGate.recordSample(canCompact ? level0FileCount : 0, database.level0Compactions.isRunning(), getNowMs());
         double pressure = backlog.computePressure();
         compactionBehind = pressure >= 1;
         writeThrottle.setRate(backlog.computeWriteBytesPerSecond());
@@ -178,7 +185,7 @@ public final class BackgroundMonitor {
         boolean unpaced = throttling || isSpaceLow();
         database.compactionPriority.setUrgent(unpaced || level0FileCount > PACED_LEVEL0_FILE_COUNT);
         // Ingestions wait for a compaction of level 0, so it takes their place on the disk.
-        boolean ingesting = ingestedBytesPerSecond > IDLE_INGESTION_BYTES_PER_SECOND;
+        boolean ingesting = ingestedBytesPerSecond > IDLE_INGESTION_BYTES_PER_SECOND || ingestionGate.hasWaitingFile(getNowMs());
         database.compactionPriority.setLevel0Urgent(ingesting);
         long ingestionRate = ingesting && database.level0Compactions.isRunning()
                 ? Math.max(MIN_INGESTION_BYTES_PER_SECOND, 2 * ingestedBytesPerSecond)
@@ -191,6 +198,10 @@ public final class BackgroundMonitor {
         threads.monitor.schedule(
                 unpaced && debtBytes + writeBytesPerSecond > 0 ? STALLED_SAMPLE_INTERVAL_MS : SAMPLE_INTERVAL_MS,
                 this::takeSample);
+    }
+
+    private static long getNowMs() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     }
 
     /** RocksDB appends a fraction of zeros to the integer, after the decimal separator of the process's locale. */

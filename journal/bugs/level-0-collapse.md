@@ -1,0 +1,40 @@
+# Copies filled level 0 until users' writes failed
+
+## Seen
+
+12 servers of 4 cores, with chunks of 56 MiB and 6,000 writes a second, ran a rebalance and a reshard under a stop every 0.3 s. For 42 s the median write took 1.8 s, and 37,902 operations failed. No answer was wrong.
+
+RocksDB's log of one recipient shows the cycle. A compaction of level 0 spans nearly all keys, so a file that is ingested meanwhile lands in level 0.
+
+| Compaction of level 0 | Files | Output, MB | Seconds | Files ingested into level 0 meanwhile |
+|---|---|---|---|---|
+| Of flushes | 10 | 62 | 4 | 11 |
+| Of those files | 8 | 202 | 10 | About 60 |
+| Of those | 43 | 699 | 18 | About 40 |
+
+Level 0 reached 59 files. The [throttle](../decisions/write-throttle.md) slows users from 16 files and stops the writer at 56, and it never counted an ingestion, which has no bytes in memory.
+
+The writer thread did wait for such a compaction before an ingestion. But all writes and snapshots wait behind it, so it gives up after 2 s, when writes queue up, or when a page read waits. On a server that also exports or catches up, one always does.
+
+## Fix
+
+The wait now comes before the entry is logged, where it delays nothing else. A recipient's leader logs a file once every member reports that it holds it, and a member now reports that only when its store can take the file (`IngestionGate`).
+
+| The store | Reported as held |
+|---|---|
+| Compacts level 0 | No file for the first 6 s. After that only each replica's oldest one, so that copies advance where such a compaction always runs. |
+| Has 14 files in level 0 | No file |
+
+The leader asks every 200 ms, so the files of that interval can still land in level 0. An entry that is in the log is ingested as before, and no message changed. A waiting file also makes the compaction urgent, as an ingestion does.
+
+| Option | Verdict |
+|---|---|
+| Delay the fetch, or its verdict | A member that has reported dozens of files gets them all at once when a slower member reports too. |
+| Do not count ingested files in the throttle | Users would go on, but nothing would bound level 0, and each file would be rewritten three times. |
+| Let the writer wait longer | It stops users' writes. |
+
+Rebuilds do not pass this gate. The store refuses their store files during such a compaction anyway.
+
+## Tests
+
+`TableCopyTest` and `IngestionGateTest` check the rule, and `RocksStateStoreTest` that a real store closes and opens the gate.
