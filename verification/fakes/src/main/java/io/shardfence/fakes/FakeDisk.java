@@ -1,8 +1,8 @@
 package io.shardfence.fakes;
 
 import com.google.protobuf.ByteString;
-import io.shardfence.protocol.env.IngestionCapacity;
 import io.shardfence.protocol.env.HistoryStore;
+import io.shardfence.protocol.env.IngestionCapacity;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.wire.ClusterHistory;
 import io.shardfence.protocol.wire.Row;

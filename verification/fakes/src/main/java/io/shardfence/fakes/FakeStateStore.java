@@ -1,9 +1,9 @@
 package io.shardfence.fakes;
 
 import com.google.protobuf.ByteString;
-import io.shardfence.protocol.env.IngestionCapacity;
 import io.shardfence.protocol.env.DamagedKeysException;
 import io.shardfence.protocol.env.DiskUsage;
+import io.shardfence.protocol.env.IngestionCapacity;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.KeyValueStore.FailureRecord;
 import io.shardfence.protocol.env.StateStore;

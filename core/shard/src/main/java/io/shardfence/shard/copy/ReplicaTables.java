@@ -43,13 +43,16 @@ public final class ReplicaTables {
     /** Returns the state for the leader. A held file counts as pending until the store can take it, so that its entry is not logged yet. */
     TableState getReportedState(long tableId) {
         TableState tableState = getState(tableId);
-        return tableState == TableState.TABLE_STATE_HELD && !canIngest(tableId) ? TableState.TABLE_STATE_PENDING : tableState;
+        return tableState == TableState.TABLE_STATE_HELD && !canIngest(tableId)
+                ? TableState.TABLE_STATE_PENDING
+                : tableState;
     }
 
     private boolean canIngest(long tableId) {
         return switch (server.store().requestIngestionCapacity()) {
             case UNLIMITED -> true;
-            case ONE_FILE -> tables.values().stream().noneMatch(table -> table.ingesting) && tableId == findOldestRequestedId();
+            case ONE_FILE ->
+                tables.values().stream().noneMatch(table -> table.ingesting) && tableId == findOldestRequestedId();
             case NONE -> false;
         };
     }

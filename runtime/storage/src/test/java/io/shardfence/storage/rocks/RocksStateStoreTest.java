@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.shardfence.protocol.env.IngestionCapacity;
 import io.shardfence.protocol.env.DamagedKeysException;
+import io.shardfence.protocol.env.IngestionCapacity;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.KeyValueStore.FailureRecord;
 import io.shardfence.protocol.env.StoreSnapshot;
@@ -34,9 +34,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
@@ -367,7 +367,8 @@ class RocksStateStoreTest {
     void storeTakesNoFileWhileLevel0IsNearlyFull() throws RocksDBException {
         try (StoreDriver driver = openStore()) {
             RocksDB rocks = driver.store.getDatabase().rocks;
-            rocks.setOptions(MutableColumnFamilyOptions.parse("disable_auto_compactions=true").build());
+            rocks.setOptions(MutableColumnFamilyOptions.parse("disable_auto_compactions=true")
+                    .build());
             assertThat(driver.store.requestIngestionCapacity()).isEqualTo(IngestionCapacity.UNLIMITED);
 
             for (int flush = 0; flush < 14; flush++) {
@@ -376,7 +377,8 @@ class RocksStateStoreTest {
             driver.pollUntil(() -> driver.store.requestIngestionCapacity() == IngestionCapacity.NONE);
             assertThat(driver.store.isWriteStalled()).isFalse();
 
-            rocks.setOptions(MutableColumnFamilyOptions.parse("disable_auto_compactions=false").build());
+            rocks.setOptions(MutableColumnFamilyOptions.parse("disable_auto_compactions=false")
+                    .build());
             driver.pollUntil(() -> driver.store.requestIngestionCapacity() == IngestionCapacity.UNLIMITED);
             assertThat(rocks.getProperty("rocksdb.num-files-at-level0")).isEqualTo("0");
         }

@@ -1,7 +1,7 @@
 package io.shardfence.storage.rocks.monitor;
 
-import io.shardfence.protocol.env.IngestionCapacity;
 import io.shardfence.protocol.env.DiskUsage;
+import io.shardfence.protocol.env.IngestionCapacity;
 import io.shardfence.protocol.env.TokenBucket;
 import io.shardfence.storage.rocks.database.BackgroundErrors;
 import io.shardfence.storage.rocks.database.StateDatabase;
@@ -177,7 +177,8 @@ public final class BackgroundMonitor {
                 level0FileCount,
                 (double) level0CompactionBytes / maxLevel0CompactionBytes,
                 (double) upperLevelBytes / Math.max(1, spareBytes));
-        ingestionGate.recordSample(canCompact ? level0FileCount : 0, database.level0Compactions.isRunning(), getNowMs());
+        ingestionGate.recordSample(
+                canCompact ? level0FileCount : 0, database.level0Compactions.isRunning(), getNowMs());
         double pressure = backlog.computePressure();
         compactionBehind = pressure >= 1;
         writeThrottle.setRate(backlog.computeWriteBytesPerSecond());
@@ -185,7 +186,8 @@ public final class BackgroundMonitor {
         boolean unpaced = throttling || isSpaceLow();
         database.compactionPriority.setUrgent(unpaced || level0FileCount > PACED_LEVEL0_FILE_COUNT);
         // Ingestions wait for a compaction of level 0, so it takes their place on the disk.
-        boolean ingesting = ingestedBytesPerSecond > IDLE_INGESTION_BYTES_PER_SECOND || ingestionGate.hasWaitingFile(getNowMs());
+        boolean ingesting =
+                ingestedBytesPerSecond > IDLE_INGESTION_BYTES_PER_SECOND || ingestionGate.hasWaitingFile(getNowMs());
         database.compactionPriority.setLevel0Urgent(ingesting);
         long ingestionRate = ingesting && database.level0Compactions.isRunning()
                 ? Math.max(MIN_INGESTION_BYTES_PER_SECOND, 2 * ingestedBytesPerSecond)
