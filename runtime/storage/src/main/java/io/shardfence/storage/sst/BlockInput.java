@@ -22,6 +22,12 @@ final class BlockInput implements AutoCloseable {
     /** It usually holds the properties, the metaindex and the top level of the index. */
     private static final int TAIL_BYTES = 8 << 10;
 
+    /**
+     * The window of the thread's last closed reader. The collector starts a marking cycle for nearly each new array of that size, and a
+     * scan opens a file every 100 ms.
+     */
+    private static final ThreadLocal<byte[]> SPARE_WINDOWS = ThreadLocal.withInitial(() -> new byte[0]);
+
     final BlockHandle metaindex;
 
     /** Null from version 6 on, whose metaindex has it. */
@@ -33,11 +39,12 @@ final class BlockInput implements AutoCloseable {
     private final int checksumContext;
     private final BlockCompression compression;
     private ByteBuffer block = ByteBuffer.allocate(0);
-    private byte[] window = {};
+    private byte[] window = SPARE_WINDOWS.get();
     private long windowOffset;
     private long windowEnd;
 
     BlockInput(TableReader.Input input, long fileByteCount) throws IOException {
+        SPARE_WINDOWS.remove();
         this.input = input;
         this.fileByteCount = fileByteCount;
         long tailOffset = Math.max(0, fileByteCount - TAIL_BYTES);
@@ -88,6 +95,11 @@ final class BlockInput implements AutoCloseable {
     @Override
     public void close() {
         compression.close();
+        if (window.length == READAHEAD_BYTES) {
+            SPARE_WINDOWS.set(window);
+            window = new byte[0];
+            windowEnd = windowOffset;
+        }
     }
 
     /** Covers the block of {@code byteCount} bytes and the compression type after it. */

@@ -3,12 +3,14 @@ package io.shardfence.storage.table;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Scanner;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
@@ -45,24 +47,29 @@ class ThreadCountersTest {
     }
 
     @Test
-    void inputByteCountFollowsTheReadsOfTheCallingThread(@TempDir Path directory) throws Exception {
-        Path file = Files.write(directory.resolve("file"), new byte[1 << 20]);
+    void readsAreThoseOfTheCallingThreadWithoutTheCountersOwn(@TempDir Path directory) throws Exception {
+        Path path = Files.write(directory.resolve("file"), new byte[3_000]);
+        Callable<ThreadCounters.Reads> countTwoReads = () -> {
+            try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
+                ThreadCounters.Reads startReads = Objects.requireNonNull(ThreadCounters.countReads());
+                file.readFully(new byte[1_000]);
+                ThreadCounters.readBlockedTimeNs();
+                callOnNewThread(() -> Files.readAllBytes(path));
+                file.readFully(new byte[500]);
+                return Objects.requireNonNull(ThreadCounters.countReads()).addReads(startReads, -1);
+            }
+        };
+        // Loading a class reads too.
+        callOnNewThread(countTwoReads);
 
-        long byteCount = callOnNewThread(() -> {
-            long startByteCount = ThreadCounters.readInputByteCount();
-            Files.readAllBytes(file);
-            callOnNewThread(() -> Files.readAllBytes(file));
-            return ThreadCounters.readInputByteCount() - startByteCount;
-        });
-
-        assertThat(byteCount).isBetween(1L << 20, (2L << 20) - 1);
+        assertThat(callOnNewThread(countTwoReads)).isEqualTo(new ThreadCounters.Reads(1_500, 2));
     }
 
     @Test
     void endedThreadHasClosedItsFiles() throws Exception {
         FutureTask<Path> task = new FutureTask<>(() -> {
             ThreadCounters.readBlockedTimeNs();
-            ThreadCounters.readInputByteCount();
+            ThreadCounters.countReads();
             Path directory = Path.of("/proc/thread-self").toRealPath();
             assertThat(countOpenFiles(directory)).isEqualTo(2);
             return directory;

@@ -7,21 +7,24 @@ import io.shardfence.storage.table.ThreadCounters;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
 /** Passes the rows of a long scan to a visitor. It charges the pacer for the bytes that its thread reads, and blocks to keep the rate. */
 final class BulkScan implements RowCursor.Visitor {
     private static final int BUFFER_BYTES = 64 << 10;
 
-    /** Fewer bytes are those of the counters themselves. */
-    private static final int MIN_READ_BYTES = 4 << 10;
+    /** A seek makes many small reads. Each further one may take this long before their sum counts as one late read. */
+    private static final long NS_PER_FURTHER_READ = TimeUnit.MILLISECONDS.toNanos(1);
 
     /** RocksJava fills an array faster than a direct buffer, whose class it looks up twice in each call. */
     private final ByteBuffer valueBuffer = ByteBuffer.allocate(BUFFER_BYTES);
 
     private final BulkScan.Visitor visitor;
     private final DiskTableFiles tableFiles;
-    private long pacedReadByteCount = ThreadCounters.readInputByteCount();
+    private ThreadCounters.@Nullable Reads pacedReads = ThreadCounters.countReads();
+    private long separatelyPacedByteCount;
     private long unpacedRowByteCount;
     private long pacedWaitNs = ThreadCounters.readBlockedTimeNs();
 
@@ -30,7 +33,7 @@ final class BulkScan implements RowCursor.Visitor {
         boolean visitRow(byte[] key, ByteBuffer value) throws RocksDBException;
     }
 
-    /** Must run on the thread that scans. */
+    /** Must run on the thread that scans, once that waits for nothing but the disk. */
     BulkScan(BulkScan.Visitor visitor, DiskTableFiles tableFiles) {
         this.visitor = visitor;
         this.tableFiles = tableFiles;
@@ -52,19 +55,25 @@ final class BulkScan implements RowCursor.Visitor {
     /** Such a read is paced by itself, so its wait does not count for RocksDB's reads. */
     void readFully(FileChannel channel, long offset, ByteBuffer target) throws IOException {
         long startWaitNs = ThreadCounters.readBlockedTimeNs();
-        pacedReadByteCount += target.remaining();
+        separatelyPacedByteCount += target.remaining();
         tableFiles.readFully(channel, offset, target);
         pacedWaitNs += ThreadCounters.readBlockedTimeNs() - startWaitNs;
     }
 
     /** Asks the kernel, because RocksDB's own counter omits its readahead. */
     void paceReads() {
-        long readByteCount = ThreadCounters.readInputByteCount();
-        long byteCount = readByteCount < 0 ? unpacedRowByteCount : readByteCount - pacedReadByteCount;
-        pacedReadByteCount = readByteCount;
-        if (byteCount >= MIN_READ_BYTES) {
-            tableFiles.paceRead(byteCount, Math.max(0, ThreadCounters.readBlockedTimeNs() - pacedWaitNs));
+        ThreadCounters.Reads totalReads = ThreadCounters.countReads();
+        ThreadCounters.Reads reads = totalReads == null || pacedReads == null
+                ? new ThreadCounters.Reads(separatelyPacedByteCount + unpacedRowByteCount, 1)
+                : totalReads.addReads(pacedReads, -1);
+        if (reads.byteCount() > separatelyPacedByteCount) {
+            long waitNs = ThreadCounters.readBlockedTimeNs() - pacedWaitNs;
+            tableFiles.paceRead(
+                    reads.byteCount() - separatelyPacedByteCount,
+                    Math.max(0, waitNs - (reads.callCount() - 1) * NS_PER_FURTHER_READ));
         }
+        pacedReads = totalReads;
+        separatelyPacedByteCount = 0;
         pacedWaitNs = ThreadCounters.readBlockedTimeNs();
         unpacedRowByteCount = 0;
     }

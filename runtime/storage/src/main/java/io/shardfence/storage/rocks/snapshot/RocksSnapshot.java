@@ -137,9 +137,20 @@ public final class RocksSnapshot implements StoreSnapshot {
      */
     private byte @Nullable [] runBulkScan(
             List<KeyRange> ranges, int minVersion, boolean isCheck, BulkScan.Visitor visitor) throws RocksDBException {
-        BulkScan scan = new BulkScan((key, value) -> !closed && visitor.visitRow(key, value), context.tableFiles());
-        try (AbstractTableFilter filter = source.createFilter(minVersion);
-                BlockScan blocks = isCheck ? source.openBlockScan(ranges, scan) : null) {
+        // This call waits until the writer thread has opened the view.
+        try (AbstractTableFilter filter = source.createFilter(minVersion)) {
+            return visitRanges(
+                    ranges,
+                    filter,
+                    isCheck,
+                    new BulkScan((key, value) -> !closed && visitor.visitRow(key, value), context.tableFiles()));
+        }
+    }
+
+    private byte @Nullable [] visitRanges(
+            List<KeyRange> ranges, @Nullable AbstractTableFilter filter, boolean isCheck, BulkScan scan)
+            throws RocksDBException {
+        try (BlockScan blocks = isCheck ? source.openBlockScan(ranges, scan) : null) {
             byte[] nextKey = null;
             for (int index = 0; index < ranges.size() && nextKey == null; index++) {
                 BlockScan.Result result = blocks == null
