@@ -26,6 +26,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--jobs", nargs="*", choices=[*JOBS, "abort"], default=JOBS, help="the jobs after the import")
     parser.add_argument("--tls", action="store_true", help="use credentials, and an encrypted repository")
     parser.add_argument("--latency-budget", default="5ms")
+    parser.add_argument("--server-rate", help="a cap on the bytes of files into and out of each server, such as 50MiB/s")
     parser.add_argument("--merge-wait", type=float, default=8, help="seconds after the moves that count in their costs")
     parser.add_argument("--no-verify-new", dest="verify_new", action="store_false", help="0.6.2 has no `verify --new`")
     parser.add_argument("--directory", type=Path, default=Path("/var/tmp"), help="needs three times --rows-mib")

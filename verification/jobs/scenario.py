@@ -54,6 +54,8 @@ class Scenario:
             cluster = meter.cluster
             budget = self.options.latency_budget
             cluster.run_command("balancer", "set", "--repair-timeout", f"{REPAIR_TIMEOUT_S}s", "--latency-budget", budget)
+            if self.options.server_rate:
+                cluster.run_command("balancer", "set", "--server-rate", self.options.server_rate)
             with meter.run_probe():
                 meter.measure_baseline()
                 if "backup" in jobs or "restore" in jobs:
