@@ -61,6 +61,25 @@ class LostMovesTest {
         assertLostRowsAreReportedAndSaved(servers.get(2));
     }
 
+    /** An interrupted request leaves the repair running, and the repeated one finds no lost member in any shard. */
+    @Test
+    void requestAfterTheRepairStillListsTheIncompleteRanges() {
+        List<SimulatedNode> lostNodes = loseMovesWithTwoServers();
+        List<String> expectedRanges = script.recoverNodes(lostNodes).getIncompleteRangesList();
+        script.addServer();
+        script.addServer();
+        script.simulation.waitUntil(
+                "no shard has a replica on a lost node",
+                () -> script.cluster.getTopology().getShardsList().stream()
+                        .flatMap(shard -> shard.getReplicasList().stream())
+                        .map(script.cluster::getNode)
+                        .noneMatch(lostNodes::contains));
+
+        assertThat(script.recoverNodes(lostNodes).getIncompleteRangesList())
+                .isNotEmpty()
+                .isEqualTo(expectedRanges);
+    }
+
     @Test
     void fullDiskKeepsTheLastCopyUntilItCanBeSaved() {
         // These writes enlarge the log, and with it the reserve.

@@ -1,5 +1,6 @@
 package io.shardfence.simulator;
 
+import io.shardfence.protocol.wire.NodeRole;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -195,18 +196,20 @@ final class LostNodesScript {
     }
 
     void replaceNode(SimulatedNode node) {
-        NodeInfo successor =
-                ClusterShape.createNode(100 + ++commandCount, node.getInfo().getRole());
+        addNode(node.getInfo().getRole(), ChangeNodeCommand.newBuilder().setRemove(node.getInfo().getName()).setForce(true));
+    }
+
+    void addServer() {
+        addNode(NodeRole.NODE_ROLE_SERVER, ChangeNodeCommand.newBuilder());
+    }
+
+    private void addNode(NodeRole role, ChangeNodeCommand.Builder change) {
+        NodeInfo added = ClusterShape.createNode(100 + ++commandCount, role);
         AdminReply reply = runRequest(AdminRequest.newBuilder()
-                .setCommand(Commands.createNodeChange(
-                        "replace-" + commandCount,
-                        ChangeNodeCommand.newBuilder()
-                                .setRemove(node.getInfo().getName())
-                                .setNode(successor)
-                                .setForce(true))));
+                .setCommand(Commands.createNodeChange("replace-" + commandCount, change.setNode(added))));
         Outcome outcome = reply.getCommand().getOutcome();
         assertThat(outcome.getStatus()).as("%s", reply).isEqualTo(OutcomeStatus.OUTCOME_STATUS_OK);
-        cluster.addNode(successor.toBuilder().setId(outcome.getNodeId()).build())
+        cluster.addNode(added.toBuilder().setId(outcome.getNodeId()).build())
                 .start();
         simulation.getScheduler().runFor(5_000);
     }

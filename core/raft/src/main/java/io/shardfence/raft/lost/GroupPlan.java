@@ -52,6 +52,7 @@ record GroupPlan(
         IMPOSSIBLE
     }
 
+    /** Returns whether the group still has a lost member or commit witness. A repair can end that while the request runs. */
     boolean isAffected() {
         return Stream.concat(
                         listMembers().stream(),
@@ -87,9 +88,11 @@ record GroupPlan(
         return replicas.values().stream().anyMatch(replica -> replica.getIsServing() && replica.getDoubtsOwnership());
     }
 
+    /** A repaired shard may be between two leaders, so without one every replica counts. */
     List<String> listIncompleteRanges() {
+        boolean hasLeader = replicas.values().stream().anyMatch(SurvivingReplica::getIsServing);
         return replicas.values().stream()
-                .filter(SurvivingReplica::getIsServing)
+                .filter(replica -> replica.getIsServing() || !hasLeader)
                 .flatMap(replica -> Positions.formatRanges(replica.getIncompletePositionsList()).stream())
                 .distinct()
                 .toList();

@@ -69,7 +69,8 @@ final class RecoveryRun {
     }
 
     private void onSurvey(SurveyResult survey) {
-        List<GroupPlan> plans = survey.planGroups();
+        List<GroupPlan> allPlans = survey.planGroups();
+        List<GroupPlan> plans = allPlans.stream().filter(GroupPlan::isAffected).toList();
         Optional<String> blocker = findBlocker(survey, plans);
         if (blocker.isPresent()) {
             if (!hasActed && ++blockedRoundCount >= MAX_BLOCKED_ROUND_COUNT) {
@@ -96,10 +97,10 @@ final class RecoveryRun {
             logLostNodes();
         } else if (!unfinished.isEmpty()) {
             sendOrders(unfinished);
-        } else if (plans.stream().anyMatch(GroupPlan::doubtsOwnership) && !isFenceImpossible) {
+        } else if (allPlans.stream().anyMatch(GroupPlan::doubtsOwnership) && !isFenceImpossible) {
             checkRollback("some shards wait for the coordinators to confirm their chunks");
         } else {
-            finishRequest(plans);
+            finishRequest(allPlans);
         }
     }
 
@@ -170,7 +171,7 @@ final class RecoveryRun {
         }
         List<String> lostShards = plans.stream()
                 .filter(plan ->
-                        plan.selectAction() == GroupPlan.Action.IMPOSSIBLE && plan.group() != Groups.COORDINATOR)
+                        plan.isAffected() && plan.selectAction() == GroupPlan.Action.IMPOSSIBLE && plan.group() != Groups.COORDINATOR)
                 .map(plan -> Groups.formatName(plan.group()))
                 .toList();
         if (!lostShards.isEmpty()) {

@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
  * @param reports by node
  */
 record SurveyResult(Topology topology, Set<Integer> lostNodes, Map<Integer, SurvivorReport> reports) {
-    /** Returns the plans of the groups that have a lost or removed member or commit witness, the coordinators first. */
+    /** Returns the plans of all groups, the coordinators first. */
     List<GroupPlan> planGroups() {
         Map<Integer, Map<Integer, SurvivingReplica>> replicasByGroup = new TreeMap<>();
         Map<Integer, Map<Integer, SurvivingWitness>> witnessesByGroup = new TreeMap<>();
@@ -43,7 +43,6 @@ record SurveyResult(Topology topology, Set<Integer> lostNodes, Map<Integer, Surv
                         group,
                         replicasByGroup.getOrDefault(group, Map.of()),
                         witnessesByGroup.getOrDefault(group, Map.of())))
-                .filter(GroupPlan::isAffected)
                 .toList();
     }
 
