@@ -157,6 +157,10 @@ public final class SimulatedCluster {
                 .findFirst();
     }
 
+    public boolean allowsRollback() {
+        return allowsRollback;
+    }
+
     /** Returns the newest topology that any coordinator has applied, or version 0. */
     public Topology getTopology() {
         return topology;

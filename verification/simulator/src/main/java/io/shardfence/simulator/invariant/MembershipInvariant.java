@@ -58,6 +58,10 @@ public final class MembershipInvariant implements FakeNetwork.MessageFilter {
             return;
         }
         newestIndexes.put(shard, membership.getIndex());
+        if (membership.getTargetVersion() > cluster.getTopology().getVersion() && cluster.allowsRollback()) {
+            // The coordinators have lost the topology of this target, and the servers take no earlier one.
+            return;
+        }
         cluster.hitProbe(Probe.MEMBERSHIP_CHECKED);
         List<Integer> hosts = cluster.getTopology().getShards(shard).getReplicasList();
         if (!hosts.containsAll(membership.getVotersList()) || !hosts.containsAll(membership.getLearnersList())) {
