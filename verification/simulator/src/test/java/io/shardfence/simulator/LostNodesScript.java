@@ -1,6 +1,5 @@
 package io.shardfence.simulator;
 
-import io.shardfence.protocol.wire.NodeRole;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -17,6 +16,7 @@ import io.shardfence.protocol.wire.LostGroup;
 import io.shardfence.protocol.wire.LostNodesReply;
 import io.shardfence.protocol.wire.LostNodesRequest;
 import io.shardfence.protocol.wire.NodeInfo;
+import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
@@ -196,7 +196,11 @@ final class LostNodesScript {
     }
 
     void replaceNode(SimulatedNode node) {
-        addNode(node.getInfo().getRole(), ChangeNodeCommand.newBuilder().setRemove(node.getInfo().getName()).setForce(true));
+        addNode(
+                node.getInfo().getRole(),
+                ChangeNodeCommand.newBuilder()
+                        .setRemove(node.getInfo().getName())
+                        .setForce(true));
     }
 
     void addServer() {
@@ -209,8 +213,7 @@ final class LostNodesScript {
                 .setCommand(Commands.createNodeChange("replace-" + commandCount, change.setNode(added))));
         Outcome outcome = reply.getCommand().getOutcome();
         assertThat(outcome.getStatus()).as("%s", reply).isEqualTo(OutcomeStatus.OUTCOME_STATUS_OK);
-        cluster.addNode(added.toBuilder().setId(outcome.getNodeId()).build())
-                .start();
+        cluster.addNode(added.toBuilder().setId(outcome.getNodeId()).build()).start();
         simulation.getScheduler().runFor(5_000);
     }
 

@@ -170,8 +170,9 @@ final class RecoveryRun {
                             + " stopped, run `shardfence recover --coordinators`, and then this command again");
         }
         List<String> lostShards = plans.stream()
-                .filter(plan ->
-                        plan.isAffected() && plan.selectAction() == GroupPlan.Action.IMPOSSIBLE && plan.group() != Groups.COORDINATOR)
+                .filter(plan -> plan.isAffected()
+                        && plan.selectAction() == GroupPlan.Action.IMPOSSIBLE
+                        && plan.group() != Groups.COORDINATOR)
                 .map(plan -> Groups.formatName(plan.group()))
                 .toList();
         if (!lostShards.isEmpty()) {
