@@ -6,5 +6,5 @@
   first lease, and enforces the deadline itself, so a paused node cannot extend it. The others wait 90 s from when they first see the removal.
 - **Rejected.** Ending the child when its node learns of the removal misses a node that is cut off. Answering 503 for ever would leave the ids of a dead machine open.
 - **Cost.** An operation ends with 409 if the coordinators have no quorum for 60 s. A child that is itself paused past its deadline can still write in the moment between its resumption and its exit.
-- **Since 0.7.0** the command runs on a thread of the node, which the end of the lease interrupts.
+- **Since 0.7.0** the command runs on a thread of the node, which the end of the lease interrupts. If that has no effect, [the node exits](command-outlasts-lease.md).
 - **Tests.** `BackupLeaseTest`, `BackupOperationLogTest.removedNodeAnswersWithTheRecordedResponse`.

@@ -130,8 +130,7 @@ final class BackupHandlers {
         Supplier<CompletableFuture<Response>> runner = () -> {
             hasStarted.set(true);
             return CompletableFuture.supplyAsync(
-                    () -> process.runCommand(clusterFile, commandRunner, caller.token(), log::checkOwnMembership),
-                    executor);
+                    () -> process.runCommand(clusterFile, commandRunner, caller.token(), log::createLease), executor);
         };
         Supplier<CompletableFuture<Response>> loggedRunner =
                 () -> process.operation().isJob()

@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 final class BackupLease {
     static final Duration DURATION = Duration.ofSeconds(60);
 
-    /** For the command's cleanup after the end of its lease. */
+    /** For the command's cleanup after the end of its lease. The node then exits, because nothing else ends a thread. */
     static final Duration EXIT_TIMEOUT = Duration.ofSeconds(15);
 
     /** No command of a node runs this long after the node's removal. The margin covers clock rates and scheduling. */
@@ -26,10 +26,19 @@ final class BackupLease {
 
     private final Supplier<CompletableFuture<Boolean>> membershipCheck;
     private final long durationNs;
+    private final long exitTimeoutNs;
+    private final Runnable nodeExit;
     private long deadlineNs;
 
-    BackupLease(Supplier<CompletableFuture<Boolean>> membershipCheck, Duration duration) {
+    /** {@code nodeExit} runs if the command has not ended {@code exitTimeout} after its lease. */
+    BackupLease(
+            Supplier<CompletableFuture<Boolean>> membershipCheck,
+            Duration duration,
+            Duration exitTimeout,
+            Runnable nodeExit) {
         this.membershipCheck = membershipCheck;
+        this.nodeExit = nodeExit;
+        exitTimeoutNs = exitTimeout.toNanos();
         durationNs = duration.toNanos();
     }
 
@@ -51,14 +60,23 @@ final class BackupLease {
         while (!awaitEnd(result, Math.min(intervalNs, deadlineNs - System.nanoTime()))) {
             if (!renewLease()) {
                 LOG.warn("ending a backup operation, because the coordinators do not confirm this node as a member");
-                // A retry loop may take one interrupt for the failure of one attempt.
-                do {
-                    thread.interrupt();
-                } while (!awaitEnd(result, intervalNs));
+                endCommand(thread, result, intervalNs);
                 break;
             }
         }
         return Optional.of(result.join());
+    }
+
+    private void endCommand(Thread thread, CompletableFuture<?> result, long intervalNs) {
+        long exitTimeNs = System.nanoTime() + exitTimeoutNs;
+        // A retry loop may take one interrupt for the failure of one attempt.
+        do {
+            if (exitTimeNs - System.nanoTime() <= 0) {
+                nodeExit.run();
+                return;
+            }
+            thread.interrupt();
+        } while (!awaitEnd(result, Math.min(intervalNs, exitTimeNs - System.nanoTime())));
     }
 
     private static boolean awaitEnd(CompletableFuture<?> result, long timeoutNs) {

@@ -11,6 +11,8 @@ import io.shardfence.protocol.wire.BeginBackupOperationRecord;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
+import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Comparator;
@@ -187,6 +189,21 @@ final class BackupOperationLog {
                     return sendCommand(createEnd(end, createInterruptedResponse()))
                             .thenCompose(unused -> findResponse(end, runningNode));
                 }));
+    }
+
+    BackupLease createLease() {
+        return new BackupLease(
+                this::checkOwnMembership, BackupLease.DURATION, BackupLease.EXIT_TIMEOUT, this::exitNode);
+    }
+
+    /** An exception on the event loop ends the process. */
+    private void exitNode() {
+        eventLoop.execute(() -> {
+            throw new UncheckedIOException(
+                    "an HTTP restore, export or import still runs " + BackupLease.EXIT_TIMEOUT.toSeconds()
+                            + " s after the end of its lease; check whether its file system hangs",
+                    new InterruptedIOException());
+        });
     }
 
     /** Completes with whether the leader confirms that this node is a member. Any thread may call it. */

@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -99,12 +98,9 @@ record BackupProcess(
                 nodeError);
     }
 
-    /** Blocks until the command has exited. {@code membershipCheck} renews its {@link BackupLease}. The command logs in with the caller's {@code token}. */
+    /** Blocks until the command has exited. The command logs in with the caller's {@code token}. */
     Response runCommand(
-            ClusterFile clusterFile,
-            CommandRunner runner,
-            @Nullable String token,
-            Supplier<CompletableFuture<Boolean>> membershipCheck) {
+            ClusterFile clusterFile, CommandRunner runner, @Nullable String token, Supplier<BackupLease> leaseFactory) {
         if (nodeError != null) {
             return Response.createError(OutcomeStatus.OUTCOME_STATUS_REJECTED, nodeError);
         }
@@ -117,7 +113,8 @@ record BackupProcess(
                 ? runInNode(clusterFile, runner)
                 : Credentials.runWithPassword(token, () -> runInNode(clusterFile, runner));
         return operation.movesRows()
-                ? new BackupLease(membershipCheck, BackupLease.DURATION)
+                ? leaseFactory
+                        .get()
                         .runCommand(command)
                         .orElseGet(() -> createUnknownOutcome("the coordinators do not confirm this node as a member"))
                 : command.get();

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -38,6 +40,22 @@ class BackupLeaseTest {
     }
 
     @Test
+    void nodeEndsIfACommandOutlastsItsLeaseAndTheExitTimeout() {
+        Iterator<Boolean> answers = List.of(true, false).iterator();
+        CompletableFuture<String> nodeExit = new CompletableFuture<>();
+        BackupLease lease = new BackupLease(
+                () -> CompletableFuture.completedFuture(answers.next()),
+                DURATION,
+                Duration.ofMillis(500),
+                () -> nodeExit.complete("the node has exited"));
+
+        // The call of join ignores interrupts.
+        assertThat(lease.runCommand(() -> nodeExit.completeOnTimeout("the command has gone on", 1, TimeUnit.MINUTES)
+                        .join()))
+                .contains("the node has exited");
+    }
+
+    @Test
     void leaseEndsAtItsDeadlineIfTheCoordinatorsAreSilent() {
         BackupLease lease = createLease(CompletableFuture.completedFuture(true), new CompletableFuture<>());
         long startNs = System.nanoTime();
@@ -56,7 +74,9 @@ class BackupLeaseTest {
                             ? CompletableFuture.completedFuture(true)
                             : new CompletableFuture<>();
                 },
-                DURATION);
+                DURATION,
+                BackupLease.EXIT_TIMEOUT,
+                BackupLeaseTest::failOnNodeExit);
 
         assertThat(lease.runCommand(BackupLeaseTest::awaitInterrupt)).contains("interrupted");
         // The last confirmed check began after the third.
@@ -66,7 +86,12 @@ class BackupLeaseTest {
     @SafeVarargs
     @SuppressWarnings("varargs")
     private static BackupLease createLease(CompletableFuture<Boolean>... answers) {
-        return new BackupLease(List.of(answers).iterator()::next, DURATION);
+        return new BackupLease(
+                List.of(answers).iterator()::next, DURATION, BackupLease.EXIT_TIMEOUT, BackupLeaseTest::failOnNodeExit);
+    }
+
+    private static void failOnNodeExit() {
+        throw new AssertionError("the node exits although its command obeys interrupts");
     }
 
     private static String awaitInterrupt() {
