@@ -77,3 +77,28 @@ The argument is no proof that every design fails: a router that took a half-clos
 
 **Tests.** `CloseDetectorTest.streamIsProvedBeforeItsFirstWriteExpires` is expected to fail;
 `AbandonedWriteTest.writeThatEndsWithoutAProofDelaysNoOtherWrite` and `writeWhoseProofComesJustBeforeItsDeadlineFailsDefinitely`.
+
+## No design avoids both the error and the lost write
+
+This replaces the last paragraph's doubt, for a router that counts a half-close as giving up. Let S be what a client's kernel can hold unsent, for which the router assumes 8 MiB, and T a write's timeout, 1.8 s.
+Take any stream of plain writes at a rate r below S / T, which is 4.6 MB/s, and its first write w that the router reads after a stall. Another router has acknowledged a write x of the same key during the stall.
+
+| Run | The client | The only right outcomes |
+|---|---|---|
+| A | Sends w after x has returned, and streams on at the rate r. | w takes effect after x, or fails. |
+| B | Sends w and S more bytes into its socket, half-closes, and only then writes x. Its link delivers the backlog at the rate r. | w does not take effect after x. |
+
+1. **The cluster sees the same in both runs, for S / r > T.** Choose the same bytes and arrival times. The FIN of B lies behind the backlog. No output tells the runs apart, whether a reply, a withheld byte or a keepalive, because a half-closed socket acknowledges it
+   as an open one does. RESP has no output to which a stock client must respond. Receive timestamps do not help, since w can lie beyond the receive window, which the stall has closed.
+2. **So by time T it has done the same in both.** If it has applied w after x, it has undone an acknowledged write in B. If it has answered OK and ordered w before x, it has lost an acknowledged write in A.
+3. **It cannot apply w later.** A client that has timed out at 2 s without closing sends the same packets again, and may have written the key elsewhere. That client has an error by then in any case.
+
+So w must fail in A, and so must each later conflicting write that can have been in that backlog. With a long round trip in place of the stall, the argument is the same: B's backlog then arrives at one window for each round trip.
+
+**What it does not show.**
+
+- It is a choice between two faults. The router already accepts the lost write of B if it has not stalled and the round trip is short, if it has a byte to withhold, or if an interval delivers less than 16 KiB. The manual says so. Removing marker-2 would accept it in the remaining cases, in which the three attempts lost writes.
+- It says nothing about a stream faster than 4.6 MB/s. The router's bound on the receive buffer, and the leader's limit on its wait, may fail more of its writes than any design must.
+
+`CloseDetectorTest.halfClosedBacklogThatArrivesAsASlowStreamIsNotConfirmed` is run B, with the 4 MB that Linux allows by default. Its first version left 10 ms between two writes, and all were confirmed:
+such a gap counts as the network's delay.

@@ -357,6 +357,20 @@ class CloseDetectorTest {
                 "marker-2", () -> assertThat(keyspace.getPendingCount()).isPositive());
     }
 
+    /** Its first 1.8 s equal those of a live stream, whose first write must therefore fail. See journal/bugs/marker-2.md. */
+    @ParameterizedTest
+    @CsvSource({"80, 0", "0, 250"})
+    void halfClosedBacklogThatArrivesAsASlowStreamIsNotConfirmed(long roundTripMs, long stallMs) {
+        connection.roundTripMs = roundTripMs;
+        connection.stallLoop(stallMs);
+
+        // The receive buffer's content, and then 4 MB in 2 s. The close would follow the last write.
+        connection.sendBytes(PIPELINE);
+        sendFlights(5, 10_000, 1, 4_000_000);
+
+        assertThat(keyspace.getPendingCount()).isZero();
+    }
+
     /** A half-closed socket would accept a probe, so a stream without a conflict must not have one. */
     @ParameterizedTest
     @ValueSource(longs = {20, 80, 150})
