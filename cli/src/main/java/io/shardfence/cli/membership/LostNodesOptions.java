@@ -29,7 +29,8 @@ final class LostNodesOptions {
             paramLabel = "NAME",
             split = ",",
             description =
-                    "Instead, give these nodes up for good, and let the groups that need them go on from their survivors.")
+                    "Instead, give these nodes up for good, and let the groups that need them go on from their survivors."
+                            + " Power them off first: a node that is only cut off goes on serving, and its writes are lost.")
     private @Nullable List<String> names;
 
     @Option(names = "--dry-run", description = "With --lost-nodes: only name each group, and what it may lose.")
