@@ -59,6 +59,6 @@ During the hold of each cut, a reshard or a drain shows as `paused`.
 A new [history](../../docs/concepts/histories.md) suspends the schedule, so that a clone never prunes its original's repository, and the loss of all coordinators' disks removes it. Set it again in both cases.
 
 Only the schedule's first backup is full: the cluster [merges the layers](../../docs/operating/backup.md#layers-and-merges) while later backups go on. No other backup runs during a full one, as after damage or with `backup --full`, so the recovery point is missed if that takes longer than `--every`.
-A scheduled backup does not check that the files of its base exist, and a scheduled prune checks only the backups that replace the deleted ones. The verifications find a missing file of the newest backup. A layer that a merge has replaced is no longer verified, so check an older backup with `verify --backup ID`.
+A scheduled prune checks only the backups that replace the deleted ones. A layer that a merge has replaced is no longer verified, so check an older backup with `verify --backup ID`.
 
 `jobs` and the audit log keep the last 2,048 records of the schedule, about ten for each backup, and all those of an aborted job. An `abort` of a job whose record is gone exits 3.

@@ -42,6 +42,7 @@ Now a task takes 32 shards, checks a share of the base, and writes one record, w
 
 A command's backup checks its base. A schedule would repeat it 288 times a day, so it leaves it to its verifications,
 and its prune checks only the successors of the deleted backups and the layers that prove them replaceable. A scheduled backup can so be published on a missing file, as it could on a corrupt one, until the next verification.
+That was [reversed](../bugs/scheduled-backup-on-missing-base.md) for backups before the release.
 
 ## Delete records
 

@@ -511,6 +511,17 @@ class RepositoryJobTest {
     }
 
     @Test
+    void scheduledBackupIsFullIfAFileOfItsBaseIsMissing() {
+        sendRequest(repository.createScheduleRequest("on", 20_000));
+        String base = awaitIdleScheduleAfter("").getBackup();
+        repository.loseBaseFile();
+
+        String next = awaitIdleScheduleAfter(base).getBackup();
+
+        assertThat(repository.listFullBackupIds()).containsExactly(base, next);
+    }
+
+    @Test
     void missingFileOfTheBaseLeadsToAFullBackupAlsoAfterAFailover() {
         submitBackup("base");
         awaitEnd("base");

@@ -141,13 +141,11 @@ final class BackupDriver extends StagedDriver {
         return record.getCommand().getRepository().getRepositoryId();
     }
 
-    /** A scheduled backup leaves the files of its base to the schedule's verifications, which take at most a tenth of the time. */
     private void collectParts(BackupState backup) {
         CollectParts.Builder request = CollectParts.newBuilder()
                 .setBackupId(backup.getBackupId())
                 .setShardCount(backup.getCutIndexes().size() / Long.BYTES)
-                .setHasBase(backup.getBaseRowVersion() > 0)
-                .setChecksBase(!job.isScheduled());
+                .setHasBase(backup.getBaseRowVersion() > 0);
         runTasks(
                 Repositories.countGroups(request.getShardCount()),
                 group -> RepositoryTask.newBuilder().setCollectParts(request.setGroup(group)),

@@ -102,12 +102,9 @@ public final class BackupSteps {
             return Optional.empty();
         }
         try {
-            // The assembly needs the base's layer files themselves, so one group always reads those.
-            List<PartSummary> baseParts = request.getHasBase() && (request.getChecksBase() || request.getGroup() == 0)
-                    ? FileCheck.listParts(
-                            repository, pending.get().getManifest().getLayersList())
-                    : List.of();
-            if (request.getChecksBase()) {
+            if (request.getHasBase()) {
+                List<PartSummary> baseParts = FileCheck.listParts(
+                        repository, pending.get().getManifest().getLayersList());
                 FileCheck.checkParts(
                         repository,
                         FileCheck.selectShare(

@@ -354,7 +354,6 @@ class LayerMergeTest {
                             .setGroup(group)
                             .setShardCount(shardCount)
                             .setHasBase(true)
-                            .setChecksBase(true)
                             .build())
                     .ifPresent(baseDamages::add);
         }
