@@ -100,5 +100,5 @@ So w must fail in A, and so must each later conflicting write that can have been
 - It is a choice between two faults. The router already accepts the lost write of B if it has not stalled and the round trip is short, if it has a byte to withhold, or if an interval delivers less than 16 KiB. The manual says so. Removing marker-2 would accept it in the remaining cases, in which the three attempts lost writes.
 - It says nothing about a stream faster than 4.6 MB/s. The router's bound on the receive buffer, and the leader's limit on its wait, may fail more of its writes than any design must.
 
-`CloseDetectorTest.halfClosedBacklogThatArrivesAsASlowStreamIsNotConfirmed` is run B, with the 4 MB that Linux allows by default. Its first version left 10 ms between two writes, and all were confirmed:
-such a gap counts as the network's delay.
+`CloseDetectorTest.halfClosedBacklogThatArrivesAsASlowStreamIsNotConfirmed` is run B, with the 4 MB that Linux allows by default. It delivers 2 kB each millisecond. With the same rate in bursts 5 or 10 ms apart, the writes after a stall were confirmed:
+one interval then has less than 16 KiB, which counts as the network's delay.

@@ -366,7 +366,7 @@ class CloseDetectorTest {
 
         // The receive buffer's content, and then 4 MB in 2 s. The close would follow the last write.
         connection.sendBytes(PIPELINE);
-        sendFlights(5, 10_000, 1, 4_000_000);
+        sendFlights(1, 2_000, 1, 4_000_000);
 
         assertThat(keyspace.getPendingCount()).isZero();
     }
