@@ -7,6 +7,7 @@ import io.shardfence.protocol.env.DeferredTask;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.CopyReport;
 import io.shardfence.protocol.wire.CopyState;
+import io.shardfence.protocol.wire.Directive;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.LoadReport;
 import io.shardfence.protocol.wire.Operation;
@@ -39,6 +40,7 @@ final class Reporter {
     private long nextBroadcastMs = Long.MIN_VALUE;
     private long broadcastByteCount;
     private long targetTopologyVersion = -1;
+    private Directive proposedDirective = Directive.getDefaultInstance();
 
     Reporter(
             ServerContext server,
@@ -58,6 +60,20 @@ final class Reporter {
     void requestReport() {
         isRequested = true;
         report.request();
+    }
+
+    /**
+     * A new coordinator leader's stop waits for the commits that this shard has applied or is about to. So that leader gets the reports
+     * at once, and need not wait until its own directive is in the log.
+     */
+    void onDirectiveProposed(Directive directive) {
+        boolean isFirstOfTerm = directive.getTerm() > Math.max(state.getFence().getTerm(), proposedDirective.getTerm());
+        proposedDirective = directive;
+        if (isFirstOfTerm
+                && state.getCopies().getAll().stream()
+                        .anyMatch(copy -> copy.getState() == CopyState.COPY_STATE_APPLIED)) {
+            requestReport();
+        }
     }
 
     void requestBroadcast() {
@@ -134,7 +150,7 @@ final class Reporter {
                 builder.setPausedTopologyVersion(targetTopologyVersion).addAllConvergedVoters(replica.getVoters());
             }
         } else if (state.isInitialized()) {
-            coordinators = List.of(state.getFence().getCoordinatorNode());
+            coordinators = listCoordinatorLeaders();
         }
         if (isPeriodic && builder.getCopiesCount() == 0) {
             server.reports().addReport(builder.build());
@@ -142,6 +158,15 @@ final class Reporter {
         }
         Envelope message = Envelope.newBuilder().setShardReport(builder).build();
         coordinators.forEach(node -> server.env().network().send(node, Lane.CONTROL, message));
+    }
+
+    /** Returns the sender of the fence, and that of a later term's directive which is proposed but not applied. */
+    private List<Integer> listCoordinatorLeaders() {
+        int fenceNode = state.getFence().getCoordinatorNode();
+        return proposedDirective.getTerm() > state.getFence().getTerm()
+                        && proposedDirective.getCoordinatorNode() != fenceNode
+                ? List.of(proposedDirective.getCoordinatorNode(), fenceNode)
+                : List.of(fenceNode);
     }
 
     /** The balancer would take a large chunk that has just arrived for a small one, and move it on. */

@@ -290,6 +290,7 @@ final class ShardReplica implements StateMachine {
         } else if (server.rules().isAboveFence(directive, lastProposedDirective)
                 && proposals.proposeEntry(ShardEntry.newBuilder().setDirective(directive), Proposals.Listener.NONE)) {
             lastProposedDirective = directive;
+            reporter.onDirectiveProposed(directive);
         }
     }
 
