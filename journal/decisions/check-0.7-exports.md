@@ -8,7 +8,7 @@ A model that wrote none of this code read it, ran it, and reviewed the changes o
 |---|---|
 | [A snapshot of a store that had only ingested rows lost them](../bugs/snapshot-at-sequence-0.md). It caused the failure of `SpaceReclamationTest`. | Fixed |
 | The timeout of `MovedTablesTest.filesThatAReadHeldDuringTheirDeletionAreUnlinkedWithoutAnotherFlush` was a fault of `UnlinkPacer`: an obsolete file stayed until the next flush. | 3741bec2 had fixed it by reading. In a loop of the test's steps, a file stayed for 15 s in 4 of 455 rounds before that commit, and in 0 of 558 after it. |
-| The black-box scenario `membership` with `DEFAULT_CHUNK_COUNT = 200_000`, seed 38, broke `liveness`; every other check held. A drain of 27,902 chunks moved 1,548 in about six minutes, and a reshard took ten. The later faults did not run. | **Open.** The drain advanced throughout. It moves single chunks, a hold paused it in a third of the samples, the leader changed every 3 s, and the load was near 200 on 32 cores. Whether these explain 4 chunks a second was not shown. |
+| The black-box scenario `membership` with `DEFAULT_CHUNK_COUNT = 200_000`, seed 38, broke `liveness`; every other check held. A drain of 27,902 chunks moved 1,548 in about six minutes, and a reshard took ten. The later faults did not run. | [Fixed](../bugs/starved-drain.md) |
 
 ## Promises that held
 

@@ -93,7 +93,7 @@ Seven commits of 7 ms for each of 250 slots allow about 5,000 moves a second, an
 | **One move for several adjacent chunks** | Chosen. A reshard's copies have many chunks already, so no shard changes, and the model's actions take sets of chunks. The search `runs-of-chunks` adds a balancer that opens them. |
 
 A run ends at eight chunks, at 64 KiB, and where a further chunk would not have got a move of its own. A freeze blocks all chunks of its move, so the length also follows the chunk count:
-250 moves never cover more than 1% of the chunks. The simulator's maps are too small for that rule, and use runs after a split. Drains still move single chunks.
+250 moves never cover more than 1% of the chunks. The simulator's maps are too small for that rule, and use runs after a split. Drains [followed](../bugs/starved-drain.md).
 
 The load of the moves in a server's queue counts the fixed cost once for each move. Counted for each chunk, it would by arithmetic have cut bursts from 50 moves to 8.
 `archive` now uses up its imbalance within a phase, and renews it.

@@ -12,4 +12,4 @@ In [the first run on 400 servers](where-the-time-goes.md), `StallMonitor` aborte
 | Aborts in the second run, on da359b60, whose coordinators did not collapse | 0 |
 
 So the recipients mattered and the donors did not. The moves were repeated because the balancer could choose the same recipients again: `RecipientHealth` avoids a shard with an absent or rebuilding member, but not one with a slow member or a recent abort.
-A freeze's timeout also counts the waits for the coordinators, so their saturation probably used up much of it. Nothing was changed. The next step is to log the stage and the replica that an aborted move waited for.
+A freeze's timeout also counts the waits for the coordinators, so their saturation probably used up much of it. Such a recipient [is now avoided](leader-at-scale.md#the-tail-of-a-rebalance) for 15 s, and the log names the missing receipt.

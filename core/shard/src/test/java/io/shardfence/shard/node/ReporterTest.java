@@ -20,9 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ReporterTest {
     private static final int CHUNK_COUNT = 4;
-    /** It is not connected, so the test sees no message to it. */
-    private static final int FORMER_COORDINATOR = 3;
-
+    private static final int FORMER_COORDINATOR = ScriptedServer.UNOBSERVED_NODE;
     private static final long DURATION_MS = 10_000;
 
     private final ScriptedServer server = new ScriptedServer();

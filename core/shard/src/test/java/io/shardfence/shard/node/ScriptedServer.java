@@ -31,6 +31,9 @@ import java.util.function.Predicate;
 /** The context of server 1, whose messages a test takes. Node {@link #PEER} stands for everyone else. */
 public final class ScriptedServer {
     public static final int PEER = 2;
+    /** The messages to this node are dropped. */
+    static final int UNOBSERVED_NODE = 99;
+
     private static final long TIMEOUT_MS = 10_000;
 
     public final FakeScheduler scheduler = new FakeScheduler(1);
@@ -43,7 +46,7 @@ public final class ScriptedServer {
         FakeNetwork network = new FakeNetwork(scheduler);
         Environment env = network.connect(1, scheduler.createProcess()).createEnvironment(Tracer.NONE);
         network.connect(PEER, scheduler.createProcess());
-        network.addFilter((sender, receiver, lane, message) -> messages.add(message));
+        network.addFilter((sender, receiver, lane, message) -> receiver != UNOBSERVED_NODE && messages.add(message));
         ShardInfo.Builder shard = ShardInfo.newBuilder().addReplicas(PEER).addTargetReplicas(PEER);
         Topology topology = Topology.newBuilder()
                 .addNodes(NodeInfo.newBuilder().setId(PEER).setRole(NodeRole.NODE_ROLE_COORDINATOR))
