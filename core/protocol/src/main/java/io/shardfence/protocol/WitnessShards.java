@@ -4,8 +4,6 @@ import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.ShardStatus;
 import io.shardfence.protocol.wire.Topology;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 
 /** Chooses the shards that keep a second record of the coordinators' decisions. See journal/decisions/witness-shards.md. */
@@ -35,15 +33,27 @@ public final class WitnessShards {
         List<Integer> usedServers = new ArrayList<>();
         List<Integer> chosen = new ArrayList<>();
         while (chosen.size() < MAX_COUNT && !candidates.isEmpty()) {
-            ShardInfo best = Collections.min(
-                    candidates,
-                    Comparator.comparingLong(shard -> usedServers.stream()
-                            .filter(shard.getReplicasList()::contains)
-                            .count()));
-            candidates.remove(best);
+            ShardInfo best = candidates.remove(findLeastSharingIndex(candidates, usedServers));
             usedServers.addAll(best.getReplicasList());
             chosen.add(best.getId());
         }
         return chosen.stream().sorted().toList();
+    }
+
+    /** It ends at the first shard that shares no server, because nine scans of 10,000 shards would outlast the leader's failure timeout. */
+    private static int findLeastSharingIndex(List<ShardInfo> candidates, List<Integer> usedServers) {
+        int bestIndex = 0;
+        int minSharedCount = Integer.MAX_VALUE;
+        for (int index = 0; index < candidates.size() && minSharedCount > 0; index++) {
+            int sharedCount = 0;
+            for (int server : usedServers) {
+                sharedCount += candidates.get(index).getReplicasList().contains(server) ? 1 : 0;
+            }
+            if (sharedCount < minSharedCount) {
+                bestIndex = index;
+                minSharedCount = sharedCount;
+            }
+        }
+        return bestIndex;
     }
 }
