@@ -27,4 +27,6 @@ The forecasts had counted remaining chunks against finished moves, and so were u
 | Charge no directives | They are most of a small move's cost, which the share exists to bound. |
 | Only bound the deficit | New charges arrive faster than it is paid, so it would never reach 0. |
 
+With both changes the scenario passed, and its drain took 59 s at a load average of 60 to 140.
+
 **Tests.** `EventLoopShareTest.copiesKeepTheirShareWhileDirectivesAloneExceedIt` admitted no copy before. `JobDriverTest.drainOfTinyChunksSharesMovesAndSpreadsThemEvenly` took 6,000 moves.

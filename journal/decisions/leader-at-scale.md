@@ -40,6 +40,7 @@ The last column ran at a load average of 60, which by itself lowers CPU times.
 | A drain ranked all shards for each run, and in a balanced cluster a run is one chunk | `DrainRecipients` ranks them once for 64 choices, and at most twice in a turn. |
 | The last step of `status` recounted each group's members several times. `health` and `can-restart` were one step. | `GroupCondition` counts once. The checks and the zones' quorums run in steps of 256 shards. |
 | Every coordinator copied the hottest chunks of every shard each second | Only those of shards that can be hot |
+| The first leader scanned all shards nine times to choose the witness shards, in a turn of 458 ms | A scan ends at the first shard that shares no server. |
 | A repository job's secrets went to all servers in one tick (by reading) | 64 servers in a tick |
 
 A search, a measurement of the disks and the last step of `status` still visit every shard, in 5 to 40 ms. Keeping their results up to date with each report would remove that, at the price of a second copy of each rule.
@@ -67,6 +68,7 @@ A stop needs one commit of the coordinators, then one in five of nine witness sh
 | Before | | 111, 65, 58, 86 |
 | Shorter turns | Each of a stop's hops waits for one. | 41, 45, 20, 16 |
 | Other lists wait for the stop's reply, up to 100 ms | A stop aborts 250 moves, whose 500 lists and reports its own then queued behind. A new term adds one of each for every shard. Lists that commit a move or end a freeze do not wait. | 37, 19, 16, 8 |
+| Above 256 shards, so do searches, the placement and the steps of `status`, `shard list` and the checks | A new leader's first ticks and the forwarded queries otherwise fall between the stop's hops, in cold code. | Not timed by itself |
 | A long queue of lists is sent server by server | Ten lists then share their packets, the server's log sync and the answer's packets. | The benchmark charges each message alike, and cannot show it. |
 | A shard reports to a new leader as soon as it proposes that leader's directive | Reports went to the sender of the fence. So after a failover the drain waited for a new commit on both shards of every committed move, although most had applied it. | Not timed: the fake shards commit at once. |
 

@@ -78,6 +78,7 @@ final class WarmUpCluster {
                 TIMEOUT_MS);
         runRequest("GET", "/v1/status", "");
         runRequest("GET", "/v1/moves", "");
+        runRequest("GET", "/v1/shards", "");
         stopId = runCommand("/v1/stop", "");
 
         String job = runCommand("/v1/jobs", ",\"kind\":\"reshard\",\"range\":\"0%..50%\",\"to\":[4,5,6,7]");

@@ -27,7 +27,11 @@ public record LeaderContext(
         ShardReports reports,
         NodeLiveness liveness,
         ClusterClock clock,
-        IntSet laggingShards) {
+        IntSet laggingShards,
+        StopPriority stopPriority) {
+    /** Fewer shards are all visited within about a millisecond. */
+    private static final int MAX_UNDEFERRED_SHARD_COUNT = 256;
+
     public LeaderContext(
             Environment env,
             CoordinatorRules rules,
@@ -45,7 +49,8 @@ public record LeaderContext(
                 reports,
                 liveness,
                 new ClusterClock(env.scheduler(), rules, replica, state::getTimeUs),
-                new IntRBTreeSet());
+                new IntRBTreeSet(),
+                new StopPriority(env.scheduler()));
     }
 
     public long getNowMs() {
@@ -58,6 +63,11 @@ public record LeaderContext(
 
     public void hitProbe(CoordinatorProbe probe) {
         env.tracer().hitProbe(probe);
+    }
+
+    /** Returns whether optional work that visits all shards should wait for a later turn. */
+    public boolean defersShardScans() {
+        return state.getTopology().getShardsCount() > MAX_UNDEFERRED_SHARD_COUNT && stopPriority.isActive();
     }
 
     public WitnessProgress getWitnesses() {

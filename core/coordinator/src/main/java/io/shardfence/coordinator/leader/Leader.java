@@ -398,7 +398,7 @@ public final class Leader implements StateListener {
         loads.onTick();
         jobs.onTick();
         stopGrace.submitDueCalls();
-        if (!stopGrace.isDelaying()) {
+        if (!stopGrace.isDelaying() && !context.defersShardScans()) {
             splitter.proposeSplitIfDue(balancer.isWindowOpen(), replicaRepair.isSettled());
             jobs.advanceJobs();
             balancer.openMoves(true);
@@ -459,7 +459,7 @@ public final class Leader implements StateListener {
     }
 
     private void advancePlacement() {
-        if (!closed) {
+        if (!closed && !context.defersShardScans()) {
             operationRates.onTick(context.state());
             topologyDriver.onTick();
             replicaProgress.onTick();
@@ -476,7 +476,7 @@ public final class Leader implements StateListener {
             return;
         }
         jobs.advanceJobs();
-        if (balancerDue) {
+        if (balancerDue && !context.defersShardScans()) {
             balancerDue = false;
             balancer.openMoves(false);
         }

@@ -17,7 +17,6 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
@@ -33,8 +32,6 @@ public final class DirectiveSender {
     /** A new term or an aborted job changes hundreds of lists, and a stop must not wait for all of them. */
     private static final int MAX_LISTS_PER_TURN = 32;
 
-    /** The longest that a stop or abort postpones the other lists. They then get at least as long without that. */
-    private static final long MAX_DEFERRAL_MS = 100;
     /** A slow leader sees every list unacknowledged, and must not answer that with a message to every replica of the cluster. */
     private static final int MAX_RESENDS_PER_TICK = 32;
 
@@ -52,8 +49,6 @@ public final class DirectiveSender {
 
     private final IntLinkedOpenHashSet unacknowledgedShards = new IntLinkedOpenHashSet();
     private double roundTripMs = INITIAL_ROUND_TRIP_MS;
-    private BooleanSupplier isCommandWaiting = () -> false;
-    private long deferralEndMs = Long.MIN_VALUE;
     private boolean continuationScheduled;
     private boolean closed;
 
@@ -134,17 +129,6 @@ public final class DirectiveSender {
         ordinaryShards.removeShard(donor);
         urgentShards.addLast(donor);
         flushTask.request();
-    }
-
-    /**
-     * Postpones all but the urgent lists while {@code isWaiting} holds, if they need several turns. The entries and reports of a stop
-     * would otherwise queue behind those of the hundreds of moves that it aborts, and of every shard in a new term.
-     */
-    public void deferOrdinaryLists(BooleanSupplier isWaiting) {
-        if (context.getNowMs() >= deferralEndMs + MAX_DEFERRAL_MS) {
-            deferralEndMs = context.getNowMs() + MAX_DEFERRAL_MS;
-            isCommandWaiting = isWaiting;
-        }
     }
 
     public void markAllChanged() {
@@ -244,9 +228,9 @@ public final class DirectiveSender {
 
     private void sendChangedLists() {
         int queuedCount = urgentShards.getSize() + ordinaryShards.getSize();
-        boolean isDeferring = queuedCount > MAX_LISTS_PER_TURN
-                && context.getNowMs() < deferralEndMs
-                && isCommandWaiting.getAsBoolean();
+        // A stop aborts hundreds of moves, and a new term changes every list.
+        boolean isDeferring =
+                queuedCount > MAX_LISTS_PER_TURN && context.stopPriority().isActive();
         sendLists(Math.min(MAX_LISTS_PER_TURN, isDeferring ? urgentShards.getSize() : queuedCount));
         if (canSend() && !(urgentShards.isEmpty() && ordinaryShards.isEmpty()) && !continuationScheduled) {
             continuationScheduled = true;

@@ -61,6 +61,9 @@ public record HealthQueries(LeaderContext context, HealthProber prober) {
 
             @Override
             public AdminReply.@Nullable Builder runStep() {
+                if (context.defersShardScans()) {
+                    return null;
+                }
                 List<ShardInfo> shards = context.state().getTopology().getShardsList();
                 int start = visitedCount;
                 visitedCount = Math.min(shards.size(), start + SHARDS_PER_STEP);
