@@ -1,6 +1,29 @@
-# The cost of a full backup
+# The cost of a full backup, a restore and an import
 
-## Where the time goes
+## Where the time goes in 0.7.0
+
+`scripts/measure-jobs --rows-mib 800 4000 --jobs restore --explain import full restore`, once, at 5dc4dde1 on a quiet virtual machine with 32 AMD EPYC cores. Every restored row was right.
+The slope leaves out the fixed costs, such as the JIT compilers and the command's start, which are a third to a half of a run of 800 MiB.
+
+| Job | MiB/s at 800; 4,000; by the slope | CPU-s/GiB at 800; 4,000; by the slope | Target | The disk allows, MiB/s |
+|---|---|---|---|---|
+| Full backup | 205; 262; 282 | 27.5; 19.9; 17.9 | 800 and 6 | 4,327 |
+| Restore | 247; 723; 1,393 | 48.3; 22.0; 15.4 | 1,000 and 10 | 1,444 |
+| Import | 93; 198; 276 | 112.8; 68.4; 57.3 | 400 and 40 | 1,453 |
+
+The shares below are from async-profiler, in a run of 1,500 MiB on a busy machine. The last column is from the quiet run of 4,000 MiB.
+
+| Job | Threads | Spent on | CPU-s/GiB |
+|---|---|---|---|
+| Full backup | The two scans | RocksDB's `next` 70%, checking and copying the rows 17% | 9.9 |
+| | Uploads and compressors | Compression 45%, decompressing it again 20%, encoding 11%, checks of each row 14% | About 8, by subtraction |
+| Restore and import | Builders | Compression 24%, reading the source 21%, decoding the new file again 12% | Restore 11.4; import 17.0, as it merges about 70 runs |
+| | Transfers, logs and ingestion | | Restore 4.4; import 6.0 |
+| Import | The command | JSON 34%, compression and its check 20%, the JIT compilers 20%, the garbage collector 9%, the sort 4% | 39.5 |
+
+The import has the worst gap for a user, because its command runs on one machine however large the cluster is.
+
+## An earlier profile of the full backup
 
 `scripts/measure-jobs --rows-mib 2000 --jobs backup --explain full`, at e92330c9. The machine was shared and overloaded, so only the shares count. Three shards upload, and the repository is in memory.
 
