@@ -49,7 +49,7 @@ public final class RowFile implements RowSource, Closeable {
         for (long start = 0; start < byteCount; ) {
             long sliceStart = start;
             long end = findLineEnd(Math.min(byteCount, start + sliceBytes));
-            slices.add(consumer -> RowLineReader.readRows(path, openRange(sliceStart, end), consumer));
+            slices.add(consumer -> RowLineScanner.readRows(path, openRange(sliceStart, end), consumer));
             start = end;
         }
         return slices;
