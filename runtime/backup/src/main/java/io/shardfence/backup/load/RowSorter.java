@@ -1,5 +1,7 @@
 package io.shardfence.backup.load;
 
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import com.google.protobuf.ByteString;
 import io.shardfence.api.backup.ParallelTasks;
 import io.shardfence.api.backup.RowCounter;
@@ -35,19 +37,13 @@ public final class RowSorter {
     private static final int MERGE_FAN_IN = 32;
     private static final long MAX_RUN_BYTES = 96 << 20;
     private static final long MIN_RUN_BYTES = 4 << 20;
-    /** The heap that a row takes beyond its bytes. */
-    private static final int ROW_OVERHEAD_BYTES = 160;
-
-    private static final Comparator<SortedRow> ROW_ORDER = ((Comparator<SortedRow>)
-                    (first, second) -> Long.compareUnsigned(first.position(), second.position()))
-            .thenComparing(row -> row.row().getKey(), ByteString.unsignedLexicographicalComparator());
-
     private final TemporaryBackup output;
     private final boolean lastRowPrevails;
     private final int threadCount;
     private final long maxRunBytes;
+    /** At most one for each thread. */
+    private final Queue<SortBuffer> freeBuffers = new ConcurrentLinkedQueue<>();
 
-    private record SortedRow(long position, Row row) {}
 
     /** {@code rowCount} and {@code byteCount} include the rows that repeat a key. */
     public record SortedRuns(List<BackupRun> runs, long rowCount, long byteCount) {}
@@ -82,6 +78,7 @@ public final class RowSorter {
                 sorted.add(sortRows(file));
             }
         }
+        freeBuffers.clear();
         List<BackupRun> runs = sorted.stream()
                 .flatMap(slice -> slice.runs().stream())
                 .collect(Collectors.toCollection(ArrayList::new));
@@ -127,22 +124,12 @@ public final class RowSorter {
 
     private SortedRuns sortRows(RowSource source) throws IOException, InterruptedException {
         List<BackupRun> runs = new ArrayList<>();
-        List<SortedRow> rows = new ArrayList<>();
+        SortBuffer rows = Objects.requireNonNullElseGet(freeBuffers.poll(), () -> new SortBuffer(maxRunBytes));
         RowCounter counter = new RowCounter();
-        long[] heapBytes = {0};
         try {
             source.readRows(counter.countBefore((key, value) -> {
-                long position = Positions.hashKey(key);
-                rows.add(new SortedRow(
-                        position,
-                        Row.newBuilder()
-                                .setKey(key)
-                                .setValue(value)
-                                .setChecksum(RowChecksums.computeChecksum(position, key, value))
-                                .build()));
-                heapBytes[0] += ROW_OVERHEAD_BYTES + key.size() + value.size();
-                if (heapBytes[0] >= maxRunBytes) {
-                    heapBytes[0] = 0;
+                rows.addRow(key, value);
+                if (rows.isFull()) {
                     runs.add(writeRun(rows));
                 }
             }));
@@ -152,23 +139,14 @@ public final class RowSorter {
         } catch (UncheckedIOException e) {
             throw Objects.requireNonNull(e.getCause());
         }
+        // After a failure the buffer is not empty, and is dropped.
+        freeBuffers.add(rows);
         return new SortedRuns(runs, counter.getRowCount(), counter.getByteCount());
     }
 
-    /** Empties {@code rows}. The sort is stable, so the rows of one key keep the order of the file. */
-    private BackupRun writeRun(List<SortedRow> rows) {
-        rows.sort(ROW_ORDER);
-        RunWriter run = output.createRun();
+    private BackupRun writeRun(SortBuffer rows) {
         try {
-            for (int index = 0; index < rows.size(); index++) {
-                int rivalIndex = lastRowPrevails ? index + 1 : index - 1;
-                SortedRow row = rows.get(index);
-                if (rivalIndex < 0 || rivalIndex == rows.size() || ROW_ORDER.compare(row, rows.get(rivalIndex)) != 0) {
-                    run.addRow(row.position(), row.row());
-                }
-            }
-            rows.clear();
-            return run.finishRun();
+            return rows.writeRun(output.createRun(), lastRowPrevails);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
