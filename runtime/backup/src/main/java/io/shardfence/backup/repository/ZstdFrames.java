@@ -1,5 +1,8 @@
 package io.shardfence.backup.repository;
 
+import java.util.Objects;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import java.nio.ByteBuffer;
@@ -20,7 +23,13 @@ final class ZstdFrames {
     /** Most threads here are short-lived, and their own buffers would stay until a garbage collection. */
     private static final Queue<Buffers> FREE_BUFFERS = new ConcurrentLinkedQueue<>();
 
-    private record Buffers(ByteBuffer input, ByteBuffer output) {}
+    /** A new context would allocate and clear its tables for each block. */
+    private static final class Buffers {
+        final ByteBuffer input = ByteBuffer.allocateDirect(BUFFER_BYTES);
+        final ByteBuffer output = ByteBuffer.allocateDirect(BUFFER_BYTES);
+        final ZstdCompressCtx compressor = new ZstdCompressCtx().setLevel(LEVEL);
+        final ZstdDecompressCtx decompressor = new ZstdDecompressCtx();
+    }
 
     private ZstdFrames() {}
 
@@ -29,12 +38,15 @@ final class ZstdFrames {
             return Zstd.compress(message, LEVEL);
         }
         Buffers buffers = takeBuffers();
-        byte[] frame = new byte
-                [checkSize(Zstd.compressDirectByteBuffer(
-                        buffers.output(), 0, BUFFER_BYTES, buffers.input().put(0, message), 0, message.length, LEVEL))];
-        buffers.output().get(0, frame);
-        FREE_BUFFERS.add(buffers);
-        return frame;
+        try {
+            byte[] frame = new byte
+                    [buffers.compressor.compressDirectByteBuffer(
+                            buffers.output, 0, BUFFER_BYTES, buffers.input.put(0, message), 0, message.length)];
+            buffers.output.get(0, frame);
+            return frame;
+        } finally {
+            FREE_BUFFERS.add(buffers);
+        }
     }
 
     /** Throws a {@link ZstdException} if {@code frame}, which must have an array, is corrupt. */
@@ -47,19 +59,19 @@ final class ZstdFrames {
             return message;
         }
         Buffers buffers = takeBuffers();
-        buffers.input().put(0, frame, frame.position(), frameBytes);
-        int byteCount = checkSize(
-                Zstd.decompressDirectByteBuffer(buffers.output(), 0, messageBytes, buffers.input(), 0, frameBytes));
-        buffers.output().get(0, message, 0, byteCount);
-        FREE_BUFFERS.add(buffers);
-        return message;
+        try {
+            buffers.input.put(0, frame, frame.position(), frameBytes);
+            int byteCount = buffers.decompressor.decompressDirectByteBuffer(
+                    buffers.output, 0, messageBytes, buffers.input, 0, frameBytes);
+            buffers.output.get(0, message, 0, byteCount);
+            return message;
+        } finally {
+            FREE_BUFFERS.add(buffers);
+        }
     }
 
     private static Buffers takeBuffers() {
-        Buffers free = FREE_BUFFERS.poll();
-        return free != null
-                ? free
-                : new Buffers(ByteBuffer.allocateDirect(BUFFER_BYTES), ByteBuffer.allocateDirect(BUFFER_BYTES));
+        return Objects.requireNonNullElseGet(FREE_BUFFERS.poll(), Buffers::new);
     }
 
     private static int checkSize(long result) {
