@@ -23,6 +23,9 @@ import java.util.stream.IntStream;
 public final class FileCheck {
     private static final int READ_BYTES = 8 << 20;
 
+    /** The check of a part is two small requests, so its thread mostly waits. A restore's command checks thousands. */
+    private static final int CHECK_THREAD_COUNT = 64;
+
     private FileCheck() {}
 
     /** Throws an {@link io.shardfence.api.admin.AdminException} that names a missing or truncated file. Reads no rows. */
@@ -49,7 +52,7 @@ public final class FileCheck {
     }
 
     static void checkParts(Repository repository, List<PartSummary> parts) throws IOException, InterruptedException {
-        ParallelTasks.runTasks(parts, summary -> {
+        ParallelTasks.runTasks(parts, CHECK_THREAD_COUNT, summary -> {
             checkPart(repository, summary.getPart());
             return summary;
         });

@@ -29,7 +29,7 @@ public final class ParallelTasks {
         return runTasks(inputs, THREAD_COUNT, task);
     }
 
-    static <I, R> List<R> runTasks(List<I> inputs, int threadCount, Task<I, R> task)
+    public static <I, R> List<R> runTasks(List<I> inputs, int threadCount, Task<I, R> task)
             throws IOException, InterruptedException {
         ExecutorService executor = Executors.newFixedThreadPool(threadCount);
         try {
