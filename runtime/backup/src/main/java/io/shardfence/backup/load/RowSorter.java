@@ -1,25 +1,19 @@
 package io.shardfence.backup.load;
 
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import com.google.protobuf.ByteString;
 import io.shardfence.api.backup.ParallelTasks;
 import io.shardfence.api.backup.RowCounter;
 import io.shardfence.api.backup.RowFile;
 import io.shardfence.api.backup.RowSource;
-import io.shardfence.backup.repository.RunWriter;
 import io.shardfence.backup.repository.TemporaryBackup;
-import io.shardfence.protocol.Positions;
-import io.shardfence.protocol.RowChecksums;
 import io.shardfence.protocol.wire.BackupRun;
-import io.shardfence.protocol.wire.Row;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -43,7 +37,6 @@ public final class RowSorter {
     private final long maxRunBytes;
     /** At most one for each thread. */
     private final Queue<SortBuffer> freeBuffers = new ConcurrentLinkedQueue<>();
-
 
     /** {@code rowCount} and {@code byteCount} include the rows that repeat a key. */
     public record SortedRuns(List<BackupRun> runs, long rowCount, long byteCount) {}

@@ -7,7 +7,6 @@ import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.RowChecksums;
 import io.shardfence.protocol.wire.BackupRun;
 import io.shardfence.protocol.wire.Row;
-import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

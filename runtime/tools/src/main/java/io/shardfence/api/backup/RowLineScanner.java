@@ -1,10 +1,10 @@
 package io.shardfence.api.backup;
 
-import io.shardfence.httpapi.RowLineWriter;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.api.backup.SnapshotReader.RowConsumer;
+import io.shardfence.httpapi.RowLineWriter;
 import io.shardfence.protocol.Limits;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -42,8 +42,6 @@ final class RowLineScanner {
     private final byte[] output = new byte[BUFFER_BYTES];
 
     private int offset;
-
-
 
     /** As {@link RowLineReader#readRows(Path, InputStream, RowConsumer)}, but the line numbers in its errors are wrong. */
     static void readRows(Path path, InputStream stream, RowConsumer consumer) throws IOException, InterruptedException {

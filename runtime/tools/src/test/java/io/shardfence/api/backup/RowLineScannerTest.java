@@ -106,7 +106,9 @@ class RowLineScannerTest {
         List<ByteString> fields = new ArrayList<>();
         try {
             reader.readRows(
-                    Path.of("rows"), new ByteArrayInputStream(text), (key, value) -> fields.addAll(List.of(key, value)));
+                    Path.of("rows"),
+                    new ByteArrayInputStream(text),
+                    (key, value) -> fields.addAll(List.of(key, value)));
             return fields;
         } catch (IllegalArgumentException e) {
             return List.of(ByteString.copyFromUtf8(e.getClass().getName()));
