@@ -18,6 +18,7 @@ import io.shardfence.protocol.wire.BackupScheduleState;
 import io.shardfence.protocol.wire.ClockOffset;
 import io.shardfence.protocol.wire.ErrorReply;
 import io.shardfence.protocol.wire.Hold;
+import io.shardfence.protocol.wire.NodeReply;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.StatusReply;
@@ -35,6 +36,10 @@ public final class StatusCommand extends ClusterCommand {
 
     private static final int MAX_LISTED_NODE_COUNT = 10;
 
+    private static final String NO_MAJORITY_REMEDY =
+            "A majority of the coordinators must run. If the disks of most are lost for good, name them in "
+                    + RecoveryAdvice.formatLostNodesCommand(List.of("NAME,...")) + ".";
+
     @Override
     protected int runCommand(AdminClient admin) {
         long deadlineNs = System.nanoTime() + getTimeout().toNanos();
@@ -50,25 +55,27 @@ public final class StatusCommand extends ClusterCommand {
                 if (e.getOutcome().getStatus() != OutcomeStatus.OUTCOME_STATUS_RETRYABLE) {
                     throw e;
                 }
-                List<WaitingGroup> groups =
-                        WaitingGroups.findGroups(admin, getClusterFile().getNodes(NodeEntry.Role.COORDINATOR));
+                List<NodeEntry> coordinators = getClusterFile().getNodes(NodeEntry.Role.COORDINATOR);
+                List<NodeReply> replies = WaitingGroups.getNodeReplies(admin, coordinators);
+                List<WaitingGroup> groups = WaitingGroups.listGroups(replies);
                 if (isLastAttempt || !groups.isEmpty()) {
-                    return reportNoLeader(e.getOutcome(), groups);
+                    return reportNoLeader(e.getOutcome(), groups, 2 * replies.size() > coordinators.size());
                 }
             }
         }
     }
 
-    private int reportNoLeader(Outcome outcome, List<WaitingGroup> groups) {
+    private int reportNoLeader(Outcome outcome, List<WaitingGroup> groups, boolean isMajorityRunning) {
+        // The remedy of an empty replica names --bootstrap, because the replica does not know of the servers' history.
+        boolean listsGroups = !groups.isEmpty() && !outcome.getReason().contains(RecoveryAdvice.COORDINATORS_COMMAND);
         printResult(
                 ErrorReply.newBuilder()
                         .setOutcome(outcome)
                         .addAllWaitingGroups(groups)
                         .build(),
                 () -> OutcomeText.describeOutcome(outcome)
-                        + (groups.isEmpty() ? "" : "\n" + WaitingGroups.describeGroups(groups))
-                        + "\nA majority of the coordinators must run. If the disks of most are lost for good, name them in "
-                        + RecoveryAdvice.formatLostNodesCommand(List.of("NAME,...")) + ".");
+                        + (listsGroups ? "\n" + WaitingGroups.describeGroups(groups) : "")
+                        + (isMajorityRunning ? "" : "\n" + NO_MAJORITY_REMEDY));
         return ExitCodes.RETRYABLE;
     }
 

@@ -4,10 +4,12 @@ import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.cli.support.Text;
 import io.shardfence.config.NodeEntry;
+import io.shardfence.protocol.wire.NodeReply;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.WaitingGroup;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -23,28 +25,32 @@ public final class WaitingGroups {
 
     private WaitingGroups() {}
 
-    /** As {@link #findGroups}, but asks again with a longer timeout before it finds none, because nodes are slow after a power cut. */
+    /** Asks again with a longer timeout before it finds none, because nodes are slow after a power cut. */
     public static List<WaitingGroup> findGroupsWithRetry(AdminClient admin, List<NodeEntry> nodes) {
-        List<WaitingGroup> groups = findGroups(admin, nodes);
-        return groups.isEmpty() ? askNodes(admin.withTimeout(RETRY_TIMEOUT), nodes) : groups;
+        List<WaitingGroup> groups = listGroups(getNodeReplies(admin, nodes));
+        return groups.isEmpty() ? listGroups(askNodes(admin.withTimeout(RETRY_TIMEOUT), nodes)) : groups;
     }
 
     /** A node that does not answer contributes nothing. */
-    public static List<WaitingGroup> findGroups(AdminClient admin, List<NodeEntry> nodes) {
+    static List<NodeReply> getNodeReplies(AdminClient admin, List<NodeEntry> nodes) {
         return askNodes(admin.withTimeout(NODE_TIMEOUT), nodes);
     }
 
-    private static List<WaitingGroup> askNodes(AdminClient admin, List<NodeEntry> nodes) {
+    static List<WaitingGroup> listGroups(List<NodeReply> replies) {
+        return replies.stream()
+                .flatMap(reply -> reply.getWaitingGroupsList().stream())
+                .filter(group -> group.getMissingNodesCount() > 0)
+                .toList();
+    }
+
+    private static List<NodeReply> askNodes(AdminClient admin, List<NodeEntry> nodes) {
         ExecutorService executor = Executors.newFixedThreadPool(MAX_CONCURRENT_REQUESTS);
-        List<CompletableFuture<List<WaitingGroup>>> replies = nodes.stream()
+        List<CompletableFuture<Optional<NodeReply>>> replies = nodes.stream()
                 .map(node -> CompletableFuture.supplyAsync(() -> askNode(admin, node), executor))
                 .toList();
         executor.shutdown();
         try {
-            return replies.stream()
-                    .flatMap(reply -> reply.join().stream())
-                    .filter(group -> group.getMissingNodesCount() > 0)
-                    .toList();
+            return replies.stream().flatMap(reply -> reply.join().stream()).toList();
         } catch (CompletionException e) {
             throw e.getCause() instanceof AdminException refusal ? refusal : e;
         }
@@ -63,14 +69,14 @@ public final class WaitingGroups {
         return text.toString();
     }
 
-    private static List<WaitingGroup> askNode(AdminClient admin, NodeEntry node) {
+    private static Optional<NodeReply> askNode(AdminClient admin, NodeEntry node) {
         try {
-            return admin.getNode(node).getWaitingGroupsList();
+            return Optional.of(admin.getNode(node));
         } catch (AdminException e) {
             if (e.getOutcome().getStatus() != OutcomeStatus.OUTCOME_STATUS_RETRYABLE) {
                 throw e;
             }
-            return List.of();
+            return Optional.empty();
         }
     }
 }

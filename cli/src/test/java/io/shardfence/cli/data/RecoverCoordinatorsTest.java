@@ -107,6 +107,9 @@ class RecoverCoordinatorsTest {
                 () -> cluster.runCli("status", "--timeout", "2s", "--json")
                         .out()
                         .contains("recover --coordinators"));
+        assertThat(cluster.runCli("status", "--timeout", "2s").out())
+                .contains("recover --coordinators")
+                .doesNotContain("--bootstrap", "--lost-nodes");
     }
 
     private JsonNode requireRecovery() {

@@ -48,6 +48,9 @@ class SecondBootstrapTest {
             cluster.getLocalCluster().startNode(node);
         }
         assertThat(cluster.runJson(75, "status", "--timeout=3s").toString()).contains("start server-2");
+        assertThat(cluster.runCli("status", "--timeout=3s").expectExitCode(75).out())
+                .contains("start server-2")
+                .doesNotContain("--lost-nodes");
         cluster.getLocalCluster().startNode("server-2");
 
         TestCluster.waitUntil(

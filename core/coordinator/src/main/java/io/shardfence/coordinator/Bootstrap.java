@@ -2,6 +2,7 @@ package io.shardfence.coordinator;
 
 import io.shardfence.protocol.Histories;
 import io.shardfence.protocol.NodeHistory;
+import io.shardfence.protocol.RecoveryAdvice;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.Envelope;
@@ -77,7 +78,7 @@ final class Bootstrap {
             return Optional.of("the coordinators that answer are empty, but a history ("
                     + Histories.formatId(getHistoryId(keptServers.get(0)))
                     + ") is on " + formatNames(keptServers)
-                    + ". If the coordinators' disks are lost, run `recover --coordinators` to rebuild them from the shards."
+                    + ". If the coordinators' disks are lost, run " + RecoveryAdvice.COORDINATORS_COMMAND + " to rebuild them from the shards."
                     + " To create a new cluster instead, empty the data directories of those servers");
         }
         List<NodeInfo> silentNodes =

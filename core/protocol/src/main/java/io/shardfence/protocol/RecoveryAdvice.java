@@ -12,6 +12,8 @@ import java.util.stream.Collectors;
 
 /** Tells an operator why a replica waits for its peers, and what ends the wait. */
 public record RecoveryAdvice(IntFunction<String> nodeNames, IntPredicate isKnownToRun) {
+    public static final String COORDINATORS_COMMAND = "`recover --coordinators`";
+
     private static final String TRUST_COMMAND = "`shardfence recover --trust-disks`";
     private static final String OUTDATED_DISK_REMEDY =
             "its disk is an old volume snapshot, so it needs the other replicas to run on their current"

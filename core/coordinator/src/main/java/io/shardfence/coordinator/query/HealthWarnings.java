@@ -60,7 +60,7 @@ record HealthWarnings(LeaderContext context, List<GroupCondition> groups) {
             warnings.add("no commit witnesses in "
                     + joinNames(shards.stream().map(Groups::formatName).toList())
                     + ": a power cut that one machine does not survive would need an operator. A shard needs two running servers"
-                    + " besides those of its replicas, which share no zone or host with each other and a replica");
+                    + " besides those of its replicas, and those two must not both be in the zone or on the host of one replica");
         }
         return warnings;
     }
