@@ -54,7 +54,9 @@ class RecoverLostNodesTest {
                 .contains(
                         "coordinator goes on from coordinator-1",
                         "shard 2 goes on from server-1. Acknowledged writes MAY BE LOST");
-        assertThat(cluster.runCli("status", "--timeout", "1s").expectExitCode(75).out())
+        assertThat(cluster.runCli("status", "--timeout", "1s")
+                        .expectExitCode(75)
+                        .out())
                 .contains("`shardfence recover --lost-nodes NAME,... --dry-run`");
         assertThat(cluster.runJson(
                                 0,

@@ -78,7 +78,8 @@ final class Bootstrap {
             return Optional.of("the coordinators that answer are empty, but a history ("
                     + Histories.formatId(getHistoryId(keptServers.get(0)))
                     + ") is on " + formatNames(keptServers)
-                    + ". If the coordinators' disks are lost, run " + RecoveryAdvice.COORDINATORS_COMMAND + " to rebuild them from the shards."
+                    + ". If the coordinators' disks are lost, run " + RecoveryAdvice.COORDINATORS_COMMAND
+                    + " to rebuild them from the shards."
                     + " To create a new cluster instead, empty the data directories of those servers");
         }
         List<NodeInfo> silentNodes =

@@ -57,10 +57,11 @@ record HealthWarnings(LeaderContext context, List<GroupCondition> groups) {
         }
         List<Integer> shards = listUnwitnessedShards();
         if (!shards.isEmpty()) {
-            warnings.add("no commit witnesses in "
-                    + joinNames(shards.stream().map(Groups::formatName).toList())
-                    + ": a power cut that one machine does not survive would need an operator. A shard needs two running servers"
-                    + " besides those of its replicas, and those two must not both be in the zone or on the host of one replica");
+            warnings.add(
+                    "no commit witnesses in "
+                            + joinNames(shards.stream().map(Groups::formatName).toList())
+                            + ": a power cut that one machine does not survive would need an operator. A shard needs two running servers"
+                            + " besides those of its replicas, and those two must not both be in the zone or on the host of one replica");
         }
         return warnings;
     }
