@@ -189,7 +189,8 @@ groups:
           summary: "Hold {{ $labels.hold }} has stopped all moves for 6 hours."
           runbook_url: docs/operating/runbooks.md#shardfenceholdforgotten
       - alert: ShardfenceStopDrainStuck
-        expr: max by (job, stop_id) (shardfence_hold_age_seconds{acknowledged="false"}) > 30
+        expr: max by (job, stop_id) (shardfence_hold_age_seconds{acknowledged="false"})
+        for: 30s
         labels: {severity: warning}
         annotations:
           summary: "Stop {{ $labels.stop_id }} waits for a shard, so snapshots are not yet safe."

@@ -188,6 +188,14 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 40m
         exp_samples: [{labels: '{alertname="ShardfenceStopDrainStuck"}', value: 1}]
+  # One scrape meets a failover, after which an old hold awaits the witness shards.
+  - interval: 1m
+    input_series:
+      - {series: 'shardfence_hold_age_seconds{job="shardfence",instance="a",stop_id="s",acknowledged="false"}', values: '_ _ 600 stale'}
+    promql_expr_test:
+      - expr: ALERTS{alertname="ShardfenceStopDrainStuck",alertstate="firing"}
+        eval_time: 2m
+        exp_samples: []
   - interval: 1m
     input_series:
       - {series: 'shardfence_job_remaining_chunks{job="shardfence",instance="a",job_id="d",kind="drain",state="running"}', values: '5x60'}

@@ -103,7 +103,8 @@ final class Bootstrap {
                 .toList();
         if (!silentCoordinators.isEmpty()) {
             return Optional.of("every coordinator of the cluster file must run with an empty directory; start "
-                    + formatNames(silentCoordinators));
+                    + formatNames(silentCoordinators)
+                    + ". If one was replaced or removed, delete it from the file, and restart the coordinators");
         }
         return otherNodes.stream().anyMatch(node -> getHistoryId(node) != 0)
                 ? Optional.empty()
