@@ -24,6 +24,19 @@ class TransactionsTest {
                 .isTrue();
     }
 
+    @Test
+    void groupWhoseLastStepDoesNotMatchChangesNoRow() {
+        ByteString otherKey = ByteString.copyFromUtf8("other");
+        Step absentRowUpdate = Steps.createStep(OperationKind.OPERATION_KIND_SET_IF_PRESENT, otherKey);
+        Transaction transaction = Transaction.newBuilder()
+                .addAllSteps(Steps.joinSteps(List.of(SET, absentRowUpdate)))
+                .addSteps(Steps.createStep(OperationKind.OPERATION_KIND_SET, otherKey))
+                .build();
+
+        assertThat(new TransactionRun(transaction, key -> null).getChangedRows())
+                .containsOnlyKeys(otherKey);
+    }
+
     private static boolean mayLeaveNewRow(Step... steps) {
         return Transactions.mayLeaveNewRow(
                 Transaction.newBuilder().addAllSteps(List.of(steps)).build());

@@ -152,6 +152,23 @@ class CommitWitnessTest {
         cluster.waitForConvergence(GROUP);
     }
 
+    /** The position stands for one of a log that an operator has given up. No voter reaches it, so it would block every recovery. */
+    @Test
+    void leaderReplacesAWitnessedPositionBeyondItsLog() {
+        List<RaftMessage> requests =
+                cluster.recordMessages((sender, receiver, message) -> receiver == 4 && message.hasWitnessRequest());
+        cluster.waitUntil(() -> !requests.isEmpty());
+        RaftMessage.Builder request = requests.get(0).toBuilder();
+        request.getWitnessRequestBuilder().setEntryIndex(1_000);
+        cluster.deliverMessage(1, 4, request);
+        cluster.scheduler.runFor(OBSERVATION_MS);
+
+        assertThat(cluster.waitForLeader().host.getCommitWitnesses(GROUP)).containsExactly(4, 5);
+        cutPower();
+        restartAllExcept(1);
+        cluster.commitCommands(1);
+    }
+
     @Test
     void healthyGroupSendsEachWitnessOneRequestASecond() {
         List<RaftMessage> requests =

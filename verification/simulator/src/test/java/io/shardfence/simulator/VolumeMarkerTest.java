@@ -18,6 +18,7 @@ import io.shardfence.protocol.wire.BackupScheduleState;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.ClusterSpec;
 import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.JobState;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.OperationKind;
@@ -424,6 +425,77 @@ class VolumeMarkerTest {
         simulation.waitWhile(simulation::findUnrecoveredPart);
         assertThat(requireOk(Commands.createStartByStopId("start", "snapshots")).getVolumesConsistent())
                 .isTrue();
+    }
+
+    /** The first server's replica of shard 0 was being rebuilt, so only the third may have what the second lacks. */
+    @Test
+    void replicaThatItsMarkerOmitsDoesNotCountTowardsTheRestoredMajority() {
+        takeSnapshots();
+        FakeDisk volume = snapshots.get(servers.get(0));
+        volume.setMarker(volume.getMarker().toBuilder()
+                .clearIntactGroups()
+                .addIntactGroups(1)
+                .build());
+        int silentNode = servers.get(2).getId();
+        FakeNetwork.MessageFilter dropRaftMessages = (sender, receiver, lane, message) ->
+                !message.hasRaft() || (sender != silentNode && receiver != silentNode);
+        cluster.getNetwork().addFilter(dropRaftMessages);
+
+        restoreSnapshots(nodes);
+        startNodes(nodes);
+        runCommand(Commands.createVolumeRestore("restore", false));
+        simulation.getScheduler().runFor(20_000);
+
+        assertThat(cluster.findShardLeader(1)).isPresent();
+        assertThat(cluster.findShardLeader(0)).isEmpty();
+        cluster.getNetwork().removeFilter(dropRaftMessages);
+        assertThat(readValue()).contains("before");
+    }
+
+    @Test
+    void verdictForAnEarlierProcessReleasesNoRestoredNode() {
+        SimulatedNode server = servers.get(0);
+        List<Envelope> verdicts = new ArrayList<>();
+        cluster.getNetwork().addFilter((sender, receiver, lane, message) -> {
+            if (receiver == server.getId() && message.getVolume().hasVerdict()) {
+                verdicts.add(message);
+            }
+            return true;
+        });
+        requireOk(Commands.createVolumeStop("snapshots"));
+        copyDisks(nodes);
+        server.getProcess().crash();
+        startNodes(List.of(server));
+        Envelope verdict = verdicts.get(0);
+        restoreSnapshots(nodes);
+        startNodes(nodes);
+
+        cluster.getNetwork().injectMessage(coordinators.get(0).getId(), server.getId(), verdict, 0);
+        simulation.getScheduler().runFor(1_000);
+
+        assertThat(server.getShardViews()).isEmpty();
+    }
+
+    @Test
+    void nodeThatCannotWriteItsMarkerDoesNotCountAsMarked() {
+        SimulatedNode server = servers.get(0);
+        List<Envelope> markerReports = new ArrayList<>();
+        cluster.getNetwork().addFilter((sender, receiver, lane, message) -> {
+            if (receiver == server.getId() && message.getVolume().getNotice().getOpen()) {
+                server.getDisk().setCapacity(1);
+            } else if (message.getVolume().getReport().hasMarker()) {
+                assertThat(cluster.getNode(sender).getDisk().getMarker())
+                        .as("the marker of node %d", sender)
+                        .isNotNull();
+                markerReports.add(message);
+            }
+            return true;
+        });
+
+        runCommand(Commands.createVolumeStop("snapshots"));
+
+        assertThat(markerReports).isNotEmpty();
+        assertThat(server.getDisk().getMarker()).isNull();
     }
 
     @Test

@@ -121,6 +121,38 @@ class LayerMergeTest {
     }
 
     @Test
+    void repeatedItemFailsIfAFileOfAFinishedPartIsMissing() throws Exception {
+        addBackup(false);
+        changeRows(100);
+        addBackup(false);
+        MergeItem item = MergeItem.newBuilder()
+                .setPlan(planMerge(true, "").orElseThrow())
+                .build();
+        merges.mergeItem(item);
+        Files.delete(
+                listFiles(item.getPlan().getDirectory() + "/part-0/full/rows-").get(0));
+
+        assertThatThrownBy(() -> merges.mergeItem(item)).hasMessageContaining("the merged layer is incomplete");
+    }
+
+    /** A prune that keeps the first backup would rely on those records, although nothing has read that shard's first part. */
+    @Test
+    void verificationRecordsNoPartThatAFullPartHides() throws Exception {
+        BackupManifest first = addBackup(false);
+        changeRows(100);
+        BackupManifest second = addBackup(false, 0);
+        VerifyItem.Builder item = VerifyItem.newBuilder().setItemCount(1);
+        item.getSpecBuilder().setBackup(second.getBackupId());
+        BackupVerifier verifier = new BackupVerifier(repository, notice -> {});
+        verifier.verifyItem(item.build());
+        verifier.verifyItem(item.setRecords(true).build());
+
+        assertThat(new VerificationRecords(repository)
+                        .listUnverified(FileCheck.listParts(repository, second.getLayersList())))
+                .isEqualTo(FileCheck.listParts(repository, first.getLayersList()));
+    }
+
+    @Test
     void mergeKeepsTheDeletesOfRowsInOlderLayers() throws Exception {
         addBackup(false);
         for (int round = 0; round < MergePolicy.MIN_LAYER_COUNT + 1; round++) {
