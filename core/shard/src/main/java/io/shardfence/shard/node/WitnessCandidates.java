@@ -7,7 +7,7 @@ import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.Topology;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -22,6 +22,32 @@ final class WitnessCandidates {
 
     private final Topology topology;
     private final Map<Integer, List<Integer>> candidatesByShard = new TreeMap<>();
+
+    /** Every server ranks all others for each shard that it leads, after each change of the topology, so the counts are kept. */
+    private static final class RankedServer implements Comparable<RankedServer> {
+        final NodeInfo node;
+        final long hash;
+        int zoneMemberCount;
+        int hostMemberCount;
+
+        RankedServer(NodeInfo node, long seed) {
+            this.node = node;
+            hash = HashCommon.murmurHash3(seed + node.getId());
+        }
+
+        void countMember(NodeInfo member) {
+            zoneMemberCount += member.getZone().equals(node.getZone()) ? 1 : 0;
+            hostMemberCount += member.getHost().equals(node.getHost()) ? 1 : 0;
+        }
+
+        @Override
+        public int compareTo(RankedServer other) {
+            int order = Boolean.compare(node.hasMaintenanceEndTimeUs(), other.node.hasMaintenanceEndTimeUs());
+            order = order != 0 ? order : Integer.compare(zoneMemberCount, other.zoneMemberCount);
+            order = order != 0 ? order : Integer.compare(hostMemberCount, other.hostMemberCount);
+            return order != 0 ? order : Long.compare(hash, other.hash);
+        }
+    }
 
     WitnessCandidates(Topology topology) {
         this.topology = topology;
@@ -40,28 +66,30 @@ final class WitnessCandidates {
         List<NodeInfo> replicas = topology.getNodesList().stream()
                 .filter(node -> shard.getReplicasList().contains(node.getId()))
                 .toList();
-        List<NodeInfo> servers = new ArrayList<>(topology.getNodesList());
-        servers.removeIf(node -> node.getRole() != NodeRole.NODE_ROLE_SERVER
-                || node.getLeaving()
-                || shard.getReplicasList().contains(node.getId()));
         // The shards of the same three servers get the same witnesses, so that their messages and syncs share batches.
         long seed = shard.getTargetReplicasList().stream()
                 .mapToLong(node -> HashCommon.murmurHash3((long) node))
                 .sum();
-        List<NodeInfo> members = new ArrayList<>(replicas);
+        List<RankedServer> servers = new ArrayList<>();
+        for (NodeInfo node : topology.getNodesList()) {
+            if (node.getRole() == NodeRole.NODE_ROLE_SERVER
+                    && !node.getLeaving()
+                    && !shard.getReplicasList().contains(node.getId())) {
+                RankedServer server = new RankedServer(node, seed);
+                replicas.forEach(server::countMember);
+                servers.add(server);
+            }
+        }
         List<Integer> candidates = new ArrayList<>();
         while (!servers.isEmpty() && candidates.size() < MAX_CANDIDATE_COUNT) {
-            NodeInfo best = servers.stream()
-                    .min(Comparator.comparing(NodeInfo::hasMaintenanceEndTimeUs)
-                            .thenComparingLong(node -> countInDomain(members, node, NodeInfo::getZone))
-                            .thenComparingLong(node -> countInDomain(members, node, NodeInfo::getHost))
-                            .thenComparingLong(node -> HashCommon.murmurHash3(seed + node.getId())))
-                    .orElseThrow();
+            NodeInfo best = Collections.min(servers).node;
             candidates.add(best.getId());
-            members.add(best);
-            servers.removeIf(node -> node.getId() == best.getId()
-                    || createsCriticalDomain(replicas, best, node, NodeInfo::getZone)
-                    || createsCriticalDomain(replicas, best, node, NodeInfo::getHost));
+            boolean excludesZone = isCriticalForTwoWitnesses(replicas, best, NodeInfo::getZone);
+            boolean excludesHost = isCriticalForTwoWitnesses(replicas, best, NodeInfo::getHost);
+            servers.removeIf(server -> server.node.getId() == best.getId()
+                    || (excludesZone && server.node.getZone().equals(best.getZone()))
+                    || (excludesHost && server.node.getHost().equals(best.getHost())));
+            servers.forEach(server -> server.countMember(best));
         }
         return List.copyOf(candidates);
     }
@@ -70,12 +98,9 @@ final class WitnessCandidates {
      * A shard stops without one replica and both witnesses, so they must not share a domain whose loss it survives otherwise. During
      * a move {@code replicas} has old and new members, any three of which may be the voters, so those outside the domain are counted.
      */
-    private static boolean createsCriticalDomain(
-            List<NodeInfo> replicas, NodeInfo first, NodeInfo second, Function<NodeInfo, String> getDomain) {
-        if (!getDomain.apply(first).equals(getDomain.apply(second))) {
-            return false;
-        }
-        long insideCount = countInDomain(replicas, first, getDomain);
+    private static boolean isCriticalForTwoWitnesses(
+            List<NodeInfo> replicas, NodeInfo witness, Function<NodeInfo, String> getDomain) {
+        long insideCount = countInDomain(replicas, witness, getDomain);
         return insideCount > 0 && replicas.size() - insideCount >= Groups.getQuorumSize(REPLICA_COUNT);
     }
 
