@@ -54,13 +54,22 @@ On 400 busy one-core servers no cut fitted into 200 ms. The first remedy doubled
 | Six attempts and their delays take about 23 s of the timeout of 30, which leaves one or two attempts at 1 s. | The second failure raises the pause to twice the shorter attempt. A job makes ten attempts at the maximum, also after its timeout. | A longer default: one stalled shard would stop all writes of a small cluster for that long. |
 | Single writes took 1 to 5 s there. | A job raises the pause up to 1.5 s, and `--max-pause` accepts 4 s. The pause is a timeout, and a fast attempt ends it early. | Raising it to 4 s, as I first did. I had checked only the Java client's timeout, but a RESP write fails after 1.8 s, so one stalled shard would have failed the writes of all. |
 | The shards had 1.3 elections a second when stopped. A new leader did not pause, so with three a second, only 5% of the attempts of 1 s would meet none. | The followers pause too, from the same round. A last round resumes them. | Pausing when a follower applies the cut: followers apply late, so that would extend the pause. |
-| The call to a stalled leader timed out after the pause had ended everywhere. | Every 50 ms, an unanswered call is also sent to a newly reported leader. | A shorter timeout: a slow commit would then never be heard. |
+| The call to a stalled leader timed out after the pause had ended everywhere. | Every 100 ms, an unanswered call is also sent to a newly reported leader. | A shorter timeout: a slow commit would then never be heard. |
 | Each scheduled backup repeated the short attempts. | The log keeps the pause. After a fast cut the next is a quarter shorter, down to 200 ms. | The leader's memory, which a failover loses |
 
 The model is unchanged: a pause there may end at any time, and a further pause only removes behaviours.
 
-Real processes: 2,000 shards on six servers, about 1,500 writes a second, and a machine with a load average above 100. One server was stopped for 0.1 to 0.9 s after every 0.3 s of running.
-Three default backups succeeded, with the first limit of 4 s, and no write failed. The second began with the raised pause, and its first attempt succeeded in 557 ms. The longest write took 1.8 s, against 1.1 s without a backup.
+The runs below used real processes on one machine of 32 cores, whose load average was 100 to 170. One server was stopped for 0.1 to 0.9 s after every 0.3 s of running, and 100 to 150 RESP connections wrote random keys.
+A server had 1,000 or 3,000 replicas, against 30 in a cluster that `init` places. But a shard had less than one write a second, so an attempt could succeed although it outlasted its pause.
+
+| Shards, servers | Default backups | Their cuts | Writes |
+|---|---|---|---|
+| 2,000, 6 | 3 of 3, with the first limit of 4 s | The second began with the raised pause, and its first attempt took 557 ms. | The longest took 1.8 s, against 1.1 s before. |
+| 10,000, 10 | 4 of 4, each aborted after its cut | Attempts 8, 1, 2 and 1 succeeded, in 1.4 to 1.7 s. The first cut came after 77 s, and the others after 10 to 20. | Some failed. My count of them had a race. |
+| The same, under a profiler | **3 of 4** | The first failed after 12 attempts. Then attempts 2, 1 and 1 succeeded, in 1.8 to 2.1 s. | 0.9 to 2.4% timed out, against 0.4% before. |
+
+So on an overloaded cluster a pause of 1.5 s fails some RESP writes, and a default backup can still fail. It then names `--max-pause`.
+In that profile an attempt took the coordinator 0.45 CPU-s. A fifth of that listed replicas and a quarter searched tree maps, so the rounds now keep the lists and use hash maps. That was not timed.
 
 ## The rules in detail
 

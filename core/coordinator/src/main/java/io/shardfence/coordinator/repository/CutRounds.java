@@ -1,5 +1,7 @@
 package io.shardfence.coordinator.repository;
 
+import java.util.ArrayList;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Disputes;
 import io.shardfence.protocol.Outcomes;
@@ -27,7 +29,7 @@ final class CutRounds {
     private static final long FOLLOWER_TIMEOUT_MS = 300;
 
     private static final long LEADER_TIMEOUT_MS = 1_000;
-    private static final long LEADER_CHECK_INTERVAL_MS = 50;
+    private static final long LEADER_CHECK_INTERVAL_MS = 100;
     private static final long RETRY_DELAY_MS = 10;
     private static final long MAX_RETRY_DELAY_MS = 500;
     private static final int BYTES_PER_ENTRY_ID = 2 * Long.BYTES;
@@ -43,7 +45,9 @@ final class CutRounds {
     private final Map<Integer, ResultCode> disputesByShard = new TreeMap<>();
 
     /** The shards whose leaders have not answered in this round. */
-    private final Map<Integer, LeaderCall> callsByShard = new TreeMap<>();
+    private final Int2ObjectLinkedOpenHashMap<LeaderCall> callsByShard = new Int2ObjectLinkedOpenHashMap<>();
+    /** The live replicas of each shard as of the first round, because listing them again would lengthen the pause. */
+    private final List<List<Integer>> replicasByShard = new ArrayList<>();
 
     private long pauseStartMs;
     private long pauseEndMs;
@@ -126,7 +130,8 @@ final class CutRounds {
     /** The read at the leader keeps a shard's election out of the pause of all others. */
     private void prepareShard(int shard) {
         callLeader(shard, createQuery().setAction(CutAction.CUT_ACTION_PREPARE), reply -> {});
-        for (int server : scope.listLiveReplicas(shard)) {
+        replicasByShard.add(scope.listLiveReplicas(shard));
+        for (int server : replicasByShard.get(shard)) {
             pendingCount++;
             scope.sendCall(
                     server,
@@ -144,13 +149,17 @@ final class CutRounds {
                     .setLeadershipId(predecessorCuts.getLong(offset))
                     .setIndex(predecessorCuts.getLong(offset + Long.BYTES));
         }
-        callLeader(shard, query, reply -> {
+        int leader = callLeader(shard, query, reply -> {
             cutIndexes.putLong(shard * Long.BYTES, reply.getCut().getIndex());
             continuesPredecessor &= !reply.getCut().getLacksBaseCut();
         });
         // Among thousands of shards, some leader changes during almost every attempt.
         JobCall.Builder pause = CallScope.createCall(shard, createQuery().setPause(request));
-        scope.listLiveReplicas(shard).stream().skip(1).forEach(follower -> scope.queueCall(follower, pause));
+        for (int server : replicasByShard.get(shard)) {
+            if (server != leader) {
+                scope.queueCall(server, pause);
+            }
+        }
     }
 
     private void confirmShard(int shard) {
@@ -162,12 +171,14 @@ final class CutRounds {
                 reply -> unchanged &= reply.getUnchanged());
     }
 
-    private void callLeader(int shard, BackupQuery.Builder query, Consumer<BackupReply> onReply) {
+    /** Returns the leader that the coordinator knows of, or 0. */
+    private int callLeader(int shard, BackupQuery.Builder query, Consumer<BackupReply> onReply) {
         pendingCount++;
         LeaderCall call = new LeaderCall(shard, CallScope.createCall(shard, query), onReply);
         call.reportedLeader = scope.getContext().reports().getLeaderNode(shard);
         callsByShard.put(shard, call);
         sendToLeader(call, call.generation, 0, 0);
+        return call.reportedLeader;
     }
 
     /** The call to a leader that has stalled times out only after the pause of all other shards. */
@@ -191,9 +202,7 @@ final class CutRounds {
         if (finished || !isCurrent(call, generation)) {
             return;
         }
-        List<Integer> liveReplicas = scope.listLiveReplicas(shard);
-        List<Integer> replicas = liveReplicas.isEmpty() ? scope.listReplicas(shard) : liveReplicas;
-        int server = namedLeader != 0 ? namedLeader : replicas.get(retryCount % replicas.size());
+        int server = namedLeader != 0 ? namedLeader : selectReplica(call, retryCount);
         scope.sendCall(server, call.call, LEADER_TIMEOUT_MS + request.getMaxPauseMs(), reply -> {
             ResultCode code = reply == null ? ResultCode.RESULT_CODE_UNAVAILABLE : reply.getCode();
             if (reply != null && code == ResultCode.RESULT_CODE_OK && callsByShard.remove(shard, call)) {
@@ -218,6 +227,15 @@ final class CutRounds {
                         () -> sendToLeader(call, generation, nextLeader, retryCount + (nextLeader == 0 ? 1 : 0)));
             }
         });
+    }
+
+    private int selectReplica(LeaderCall call, int retryCount) {
+        if (retryCount == 0 && call.reportedLeader != 0) {
+            return call.reportedLeader;
+        }
+        List<Integer> liveReplicas = scope.listLiveReplicas(call.shard);
+        List<Integer> replicas = liveReplicas.isEmpty() ? scope.listReplicas(call.shard) : liveReplicas;
+        return replicas.get(retryCount % replicas.size());
     }
 
     private boolean isCurrent(LeaderCall call, int generation) {

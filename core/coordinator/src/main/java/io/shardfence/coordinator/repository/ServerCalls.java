@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.repository;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.protocol.env.DeferredTask;
 import io.shardfence.protocol.env.Scheduler;
@@ -31,7 +32,7 @@ final class ServerCalls {
     /** Both are bounded by the replicas, because a driver has few calls outstanding for each. */
     private final Map<Integer, Queue<JobCall>> queuesByServer = new LinkedHashMap<>();
 
-    private final Map<Long, Call> callsById = new TreeMap<>();
+    private final Long2ObjectLinkedOpenHashMap<Call> callsById = new Long2ObjectLinkedOpenHashMap<>();
     /** The servers that have not answered since a call to them timed out. Relayed heartbeats can still keep them alive. */
     private final Set<Integer> silentServers = new TreeSet<>();
 
