@@ -1,7 +1,5 @@
 package io.shardfence.coordinator.repository;
 
-import java.util.ArrayList;
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Disputes;
 import io.shardfence.protocol.Outcomes;
@@ -13,7 +11,9 @@ import io.shardfence.protocol.wire.JobCall;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.TakeCut;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

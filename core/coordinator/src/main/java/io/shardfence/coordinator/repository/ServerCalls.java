@@ -1,6 +1,5 @@
 package io.shardfence.coordinator.repository;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.protocol.env.DeferredTask;
 import io.shardfence.protocol.env.Scheduler;
@@ -9,13 +8,13 @@ import io.shardfence.protocol.wire.JobCalls;
 import io.shardfence.protocol.wire.JobMessage;
 import io.shardfence.protocol.wire.JobReplies;
 import io.shardfence.protocol.wire.JobReply;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
