@@ -76,6 +76,12 @@ record GroupPlan(
                 : Action.WAIT;
     }
 
+    /** Returns whether the order would give the source the voters that it already has. */
+    boolean repeatsVoters() {
+        return selectAction() == Action.REPLACE_VOTERS
+                && new TreeSet<>(getSource().getMembership().getVotersList()).equals(new TreeSet<>(listNewVoters()));
+    }
+
     /** Returns the members without whose answer nothing may be decided: one of them may have later entries, or a quorum. */
     List<Integer> listRequiredSilentNodes() {
         return selectAction() == Action.NONE

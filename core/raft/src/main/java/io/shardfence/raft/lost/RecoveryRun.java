@@ -32,6 +32,9 @@ final class RecoveryRun {
 
     private static final int MAX_AUDITED_GROUP_COUNT = 100;
 
+    /** Each replacement of the voters restarts the source's election timeout, so one in every round would prevent the election. */
+    private static final long REPLACEMENT_INTERVAL_MS = 5_000;
+
     private final Environment env;
     private final LostNodeRecovery node;
     private final LostNodesRequest request;
@@ -41,6 +44,7 @@ final class RecoveryRun {
     private final String commandId;
     private final long deadlineMs;
     private final Map<Integer, LostGroup> lossesByGroup = new TreeMap<>();
+    private final Map<Integer, Long> nextReplacementMsByGroup = new TreeMap<>();
     private @Nullable Command record;
     private int blockedRoundCount;
     private boolean hasActed;
@@ -121,9 +125,17 @@ final class RecoveryRun {
     }
 
     private void sendOrders(List<GroupPlan> plans) {
-        plans.forEach(plan -> plan.createOrders(env.random().nextLong() | 1)
-                .forEach((receiver, order) ->
-                        node.sendMessage(receiver, LostNodesMessage.newBuilder().setOrder(order))));
+        long nowMs = env.scheduler().getNowMs();
+        for (GroupPlan plan : plans) {
+            if (plan.repeatsVoters() && nowMs < nextReplacementMsByGroup.getOrDefault(plan.group(), nowMs)) {
+                continue;
+            } else if (plan.selectAction() == GroupPlan.Action.REPLACE_VOTERS) {
+                nextReplacementMsByGroup.put(plan.group(), nowMs + REPLACEMENT_INTERVAL_MS);
+            }
+            plan.createOrders(env.random().nextLong() | 1)
+                    .forEach((receiver, order) ->
+                            node.sendMessage(receiver, LostNodesMessage.newBuilder().setOrder(order)));
+        }
         endRound(Groups.formatName(plans.get(0).group())
                 + (plans.size() == 1 ? " has" : " and " + (plans.size() - 1) + " other groups have")
                 + " no leader yet");
