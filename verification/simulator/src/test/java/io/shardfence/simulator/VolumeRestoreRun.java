@@ -1,5 +1,6 @@
 package io.shardfence.simulator;
 
+import io.shardfence.protocol.wire.ClusterSpec;
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -168,6 +169,7 @@ final class VolumeRestoreRun {
     }
 
     private void restoreMarkedVolumes(Map<SimulatedNode, FakeDisk> disks, long[] promisedFloors) {
+        ClusterSpec earlierFile = cluster.getClusterFile();
         List<SimulatedNode> laterNodes = new ArrayList<>();
         for (int count = random.nextInt(3); count > 0; count--) {
             NodeInfo info = ClusterShape.createNode(
@@ -184,6 +186,10 @@ final class VolumeRestoreRun {
         client.process().crash();
         cluster.getAllNodes().forEach(node -> node.getProcess().crash());
         disks.forEach(SimulatedNode::replaceDisk);
+        // The manual restores the cluster file too. Only a sole coordinator depends on that: after a restart it waits for each one in the file.
+        if (cluster.getShape().coordinatorCount() == 1) {
+            cluster.setClusterFile(earlierFile);
+        }
         scheduler.runFor(10_000);
 
         List<SimulatedNode> order = new ArrayList<>(disks.keySet());
