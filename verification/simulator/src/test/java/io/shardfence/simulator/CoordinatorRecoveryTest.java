@@ -289,6 +289,29 @@ class CoordinatorRecoveryTest {
         assertThat(cluster.getAllNodes()).allMatch(node -> node.getHistory().getId() == historyId);
     }
 
+    /** Every shard accepts the coordinators, and only the servers' heartbeats show the lost replica change. */
+    @Test
+    void requestBeforeTheFirstHeartbeatsStillRecovers() {
+        script.requireOk(Commands.createStart("start"));
+        cluster.getScheduler().runFor(20_000);
+        FakeNetwork.MessageFilter dropDirectives = (sender, receiver, lane, message) -> !message.hasDirective();
+        Map<SimulatedNode, FakeDisk> oldDisks = script.copyCoordinatorDisks();
+        cluster.getNetwork().addFilter(dropDirectives);
+        script.requireOk(Commands.createNodeChange(
+                "remove",
+                ChangeNodeCommand.newBuilder().setRemove(cluster.getNode(7).getInfo().getName())));
+        cluster.getScheduler().runFor(3_000);
+        long firstHeartbeatMs = cluster.getScheduler().getNowMs() + 1_500;
+        cluster.getNetwork()
+                .addFilter((sender, receiver, lane, message) -> sender <= 3
+                        || !message.hasServerHeartbeat()
+                        || cluster.getScheduler().getNowMs() >= firstHeartbeatMs);
+        script.restartCoordinators(oldDisks);
+        cluster.getNetwork().removeFilter(dropDirectives);
+
+        assertThat(requireRecovery().getHeld()).isTrue();
+    }
+
     @Test
     void oldCoordinatorsThatReturnChangeNothing() {
         script.requireOk(Commands.createReshard("job", "0%..100%", 1));

@@ -228,6 +228,13 @@ public final class Leader implements StateListener {
                 .toList();
     }
 
+    /** Returns whether a running server may yet show a rollback, by a replica change that no shard's fence has. */
+    public boolean awaitsServerTopologies() {
+        return context.awaitsFirstReports()
+                || context.liveness().awaitsHeartbeatAfter(startTimeMs)
+                || rollbackDetector.isMarking();
+    }
+
     /** Takes a valid command or query. Returns false if it must be offered again later. */
     public boolean submitCall(AdminCall call) {
         AdminRequest request = call.getRequest();

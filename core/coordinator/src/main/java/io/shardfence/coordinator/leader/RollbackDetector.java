@@ -42,6 +42,11 @@ final class RollbackDetector {
         this.proposer = proposer;
     }
 
+    /** Returns whether a rollback is proposed, but not applied yet. */
+    boolean isMarking() {
+        return isMarking;
+    }
+
     void onReport(ShardReport report) {
         if (isMarking || context.state().isRolledBack()) {
             return;

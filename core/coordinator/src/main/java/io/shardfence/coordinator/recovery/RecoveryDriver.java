@@ -60,12 +60,12 @@ public final class RecoveryDriver {
 
     /**
      * Advances the recovery for an operator's request, and returns its result, a refusal, or a retryable error that says what it waits for.
-     * {@code unconfirmedShards} have not accepted a directive of this leadership.
+     * {@code unconfirmedShards} have not accepted a directive of this leadership, and with {@code awaitsServers} a heartbeat may yet show a rollback.
      */
-    public AdminReply.Builder pollRequest(String caller, List<Integer> unconfirmedShards) {
+    public AdminReply.Builder pollRequest(String caller, List<Integer> unconfirmedShards, boolean awaitsServers) {
         ClusterState state = appliedState.get();
         if (state != null && !state.isRolledBack()) {
-            return describeResult(state, unconfirmedShards);
+            return describeResult(state, unconfirmedShards, awaitsServers);
         }
         MapRebuilder current = findRebuilder();
         if (current != null && !current.isOutdated()) {
@@ -141,12 +141,14 @@ public final class RecoveryDriver {
     }
 
     /** Outdated coordinators learn of their rollback only from a report, so no answer precedes that of every shard. */
-    private AdminReply.Builder describeResult(ClusterState state, List<Integer> unconfirmedShards) {
+    private AdminReply.Builder describeResult(ClusterState state, List<Integer> unconfirmedShards, boolean awaitsServers) {
         proposedHistoryId = 0;
         RecoverCoordinatorsReply result = state.recovery.getRecord().getResult();
         if (!unconfirmedShards.isEmpty()) {
             return createWaitReply("waiting for the shards " + Progress.formatList(unconfirmedShards)
                     + " to accept or refuse the coordinators");
+        } else if (awaitsServers) {
+            return createWaitReply("waiting for the servers to report their topologies");
         }
         if (!state.recovery.getRecord().hasResult()) {
             return createRefusal("every shard accepts these coordinators, so there is nothing to recover");
