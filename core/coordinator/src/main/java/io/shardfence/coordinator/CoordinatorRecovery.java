@@ -58,7 +58,9 @@ final class CoordinatorRecovery {
         if (current != null && replica != null) {
             Leader leader = replica.getLeader();
             return current.pollRequest(
-                    request.getCaller(), leader == null ? List.of() : leader.listUnconfirmedShards(), leader != null && leader.awaitsServerTopologies());
+                    request.getCaller(),
+                    leader == null ? List.of() : leader.listUnconfirmedShards(),
+                    leader != null && leader.awaitsServerTopologies());
         }
         Optional<String> blocker = bootstrap.findRecoveryBlocker();
         if (blocker.isEmpty()) {

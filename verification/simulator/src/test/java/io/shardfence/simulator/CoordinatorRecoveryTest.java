@@ -299,7 +299,8 @@ class CoordinatorRecoveryTest {
         cluster.getNetwork().addFilter(dropDirectives);
         script.requireOk(Commands.createNodeChange(
                 "remove",
-                ChangeNodeCommand.newBuilder().setRemove(cluster.getNode(7).getInfo().getName())));
+                ChangeNodeCommand.newBuilder()
+                        .setRemove(cluster.getNode(7).getInfo().getName())));
         cluster.getScheduler().runFor(3_000);
         long firstHeartbeatMs = cluster.getScheduler().getNowMs() + 1_500;
         cluster.getNetwork()

@@ -37,7 +37,8 @@ class LostNodesSeedsTest {
     /** Without the correction of ownership, seeds 8 and 20 left chunks without an owner, and 118 and 138 lost later writes. In 52,000,485 the orders of every round prevented an election. */
     static LongStream listSeeds() {
         return LongStream.concat(
-                LongStream.rangeClosed(1, Long.getLong("shardfence.lostNodeSeeds", 24)), LongStream.of(118, 138, 52_000_485));
+                LongStream.rangeClosed(1, Long.getLong("shardfence.lostNodeSeeds", 24)),
+                LongStream.of(118, 138, 52_000_485));
     }
 
     @ParameterizedTest

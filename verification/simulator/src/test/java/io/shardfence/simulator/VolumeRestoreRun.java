@@ -1,6 +1,5 @@
 package io.shardfence.simulator;
 
-import io.shardfence.protocol.wire.ClusterSpec;
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +12,7 @@ import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.BackupEvent;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
+import io.shardfence.protocol.wire.ClusterSpec;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.Hold;
 import io.shardfence.protocol.wire.JobQuery;
@@ -186,7 +186,8 @@ final class VolumeRestoreRun {
         client.process().crash();
         cluster.getAllNodes().forEach(node -> node.getProcess().crash());
         disks.forEach(SimulatedNode::replaceDisk);
-        // The manual restores the cluster file too. Only a sole coordinator depends on that: after a restart it waits for each one in the file.
+        // The manual restores the cluster file too. Only a sole coordinator depends on that: after a restart it waits
+        // for each one in the file.
         if (cluster.getShape().coordinatorCount() == 1) {
             cluster.setClusterFile(earlierFile);
         }

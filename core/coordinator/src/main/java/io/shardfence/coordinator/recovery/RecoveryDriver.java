@@ -141,7 +141,8 @@ public final class RecoveryDriver {
     }
 
     /** Outdated coordinators learn of their rollback only from a report, so no answer precedes that of every shard. */
-    private AdminReply.Builder describeResult(ClusterState state, List<Integer> unconfirmedShards, boolean awaitsServers) {
+    private AdminReply.Builder describeResult(
+            ClusterState state, List<Integer> unconfirmedShards, boolean awaitsServers) {
         proposedHistoryId = 0;
         RecoverCoordinatorsReply result = state.recovery.getRecord().getResult();
         if (!unconfirmedShards.isEmpty()) {

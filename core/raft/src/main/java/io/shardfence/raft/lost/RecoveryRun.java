@@ -133,8 +133,8 @@ final class RecoveryRun {
                 nextReplacementMsByGroup.put(plan.group(), nowMs + REPLACEMENT_INTERVAL_MS);
             }
             plan.createOrders(env.random().nextLong() | 1)
-                    .forEach((receiver, order) ->
-                            node.sendMessage(receiver, LostNodesMessage.newBuilder().setOrder(order)));
+                    .forEach((receiver, order) -> node.sendMessage(
+                            receiver, LostNodesMessage.newBuilder().setOrder(order)));
         }
         endRound(Groups.formatName(plans.get(0).group())
                 + (plans.size() == 1 ? " has" : " and " + (plans.size() - 1) + " other groups have")
