@@ -49,6 +49,22 @@ class ForecastTest {
     }
 
     @Test
+    void forecastOfMovesThatCoverSeveralChunksMatchesTheirDuration() {
+        CoordinatorCluster large = new CoordinatorCluster(
+                Specs.createSpec(3, 4_000, 98_000, 98_000).setMaxConcurrentMoves(4));
+        large.setSyncDelayMs(20);
+        large.runSuccessfully(Commands.createDrain("job", 0));
+        large.releaseInitialHold();
+        large.waitUntil(() -> large.getView().getChunkCount(0) < 3_000);
+        long finishTimeUs = large.getJob("job").getForecast().getFinishTimeUs();
+        long startUs = large.scheduler.getWallTimeUs();
+
+        large.waitUntilCommitted("job");
+
+        assertThat(finishTimeUs - startUs).isCloseTo(large.scheduler.getWallTimeUs() - startUs, withinPercentage(25));
+    }
+
+    @Test
     void jobWithoutProgressHasNoRateAndNoFinishTime() {
         cluster.runSuccessfully(Commands.createDrain("job", 0));
         cluster.releaseInitialHold();
