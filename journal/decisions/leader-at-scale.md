@@ -45,6 +45,13 @@ The last column ran at a load average of 60, which by itself lowers CPU times.
 
 A search, a measurement of the disks and the last step of `status` still visit every shard, in 5 to 40 ms. Keeping their results up to date with each report would remove that, at the price of a second copy of each rule.
 
+Creating the cluster's state still takes one cold turn of about 0.3 s, once.
+
+## A topology change on the servers
+
+`simulate --scale 1000` showed 129 ms of CPU time on each server for one change of the topology, in one turn. 96% of it ranked all servers as commit witnesses for each led shard, with two streams in every comparison.
+`WitnessCandidates` now keeps the counts of members by zone and host, and the whole change takes 8 ms. The old and the new code gave equal rankings for 30,000 random shards.
+
 ## The reports of a reshard
 
 A shard with a move reported ten times a second. The slots bound the number of such shards during a rebalance, but a reshard's copies keep their moves until the commit. This is a reshard of everything, with scans of 0.3 s and 40 µs for a message:
@@ -68,9 +75,11 @@ A stop needs one commit of the coordinators, then one in five of nine witness sh
 | Before | | 111, 65, 58, 86 |
 | Shorter turns | Each of a stop's hops waits for one. | 41, 45, 20, 16 |
 | Other lists wait for the stop's reply, up to 100 ms | A stop aborts 250 moves, whose 500 lists and reports its own then queued behind. A new term adds one of each for every shard. Lists that commit a move or end a freeze do not wait. | 37, 19, 16, 8 |
-| Above 256 shards, so do searches, the placement and the steps of `status`, `shard list` and the checks | A new leader's first ticks and the forwarded queries otherwise fall between the stop's hops, in cold code. | Not timed by itself |
+| Above 256 shards, so do searches, the placement and the steps of `status`, `shard list` and the checks | A new leader's first ticks and the forwarded queries otherwise fall between the stop's hops, in cold code. | 29, 18, 13, 12, after 37, 15, 14, 17 with the fewer searches |
 | A long queue of lists is sent server by server | Ten lists then share their packets, the server's log sync and the answer's packets. | The benchmark charges each message alike, and cannot show it. |
 | A shard reports to a new leader as soon as it proposes that leader's directive | Reports went to the sender of the fence. So after a failover the drain waited for a new commit on both shards of every committed move, although most had applied it. | Not timed: the fake shards commit at once. |
+
+With real shards, in `simulate --scale 60` and three seeds, all these changes together took a stop after `kill -9` from 17, 21 and 21 ms to 10, 11 and 12. A calm one went from 24, 23 and 17 to 18, 21 and 19.
 
 None changes the protocol: lists could always be delayed, and a report of an earlier term already reached every coordinator once a second.
 

@@ -62,21 +62,23 @@ SHARDFENCE_OPTS=-Xmx16g shardfence simulate --scale 1000
 
 This runs the production logic of five coordinators and 1,000 servers, with 10,000 shards and 10 million nearly empty chunks, under the [simulator's](../../docs/internals/simulation.md) invariants. Each message
 occupies a coordinator for 65 µs plus 8 µs a KiB. For each phase it prints the simulated duration, and the real CPU time, longest turn and messages of the busiest coordinator.
-The CPU time does not advance the simulated clock. These figures are of 0.7.0, from one run of 7 minutes on an overloaded machine of 32 cores:
+The CPU time does not advance the simulated clock. These figures are of 0.7.0, from one run of 4 minutes on an overloaded machine of 32 cores:
 
 | Phase | Simulated ms | CPU ms | Longest turn, ms | Messages | Sent kB |
 |---|---|---|---|---|---|
-| Formation, through a stop with cleanup | 14,809 | 5,500 | 353 | 148,369 | 626,002 |
-| Idle | 2,000 | 297 | 42 | 10,929 | 72 |
-| `status` | 2 | 106 | 106 | 10 | 0 |
-| Health check | 282 | 90 | 48 | 2,474 | 36 |
-| A topology change, until every server has it | 243 | 65 | 30 | 3,336 | 170 |
-| 250 moves at once | 274 | 1,128 | 58 | 3,867 | 1,366 |
-| A stop during moves | 16 | 40 | 12 | 203 | 61 |
-| The same after a `kill -9` of the leader | 18 | 39 | 13 | 268 | 43 |
-| Until all shards have accepted the new leader | 2,050 | 605 | 92 | 30,988 | 1,606 |
+| Formation, through a stop with cleanup | 14,993 | 5,882 | 262 | 151,377 | 624,893 |
+| Idle | 2,000 | 202 | 13 | 10,502 | 77 |
+| `status` | 2 | 80 | 79 | 10 | 0 |
+| Health check | 436 | 110 | 45 | 4,590 | 53 |
+| A topology change, until every server has it | 122 | 44 | 30 | 1,180 | 154 |
+| 250 moves at once | 275 | 298 | 51 | 3,521 | 932 |
+| A stop during moves | 17 | 25 | 11 | 211 | 241 |
+| The same after a `kill -9` of the leader | 125 | 36 | 8 | 1,226 | 9 |
+| Until all shards have accepted the new leader | 2,027 | 323 | 13 | 30,672 | 1,403 |
 
-Empty chunks move as fast as the simulated network allows, so that row needs four times the CPU that one thread has. `status` and the balancer's search visit every shard in one turn.
+Empty chunks move as fast as the simulated network allows. The clock stands still within a turn, so the steps of `status` all run in one.
+The simulated servers start together and so send their heartbeats together. The kill fell into such a burst, which delayed the election to 100 ms; with 60 or 210 servers that stop took 10 to 12 ms in six seeds.
+[leader-at-scale.md](../decisions/leader-at-scale.md) has a measurement with a running clock.
 
 ## Method
 
