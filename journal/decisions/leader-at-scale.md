@@ -47,6 +47,11 @@ A search, a measurement of the disks and the last step of `status` still visit e
 
 Creating the cluster's state still takes one cold turn of about 0.3 s, once.
 
+## Hedged queries
+
+On 400 machines, `status` took 10 to 20 s for each of 20 clients while the leader's loop was 66% busy. By reading, a client hedges a slow `status` to every coordinator, each forwards it, and the leader computed all five,
+one after another, in the half of its thread that queries get. All waiting calls of `status`, and those of `shard list`, now share one computation that begins after their read confirmations. A call so waits for at most two of each.
+
 ## A topology change on the servers
 
 `simulate --scale 1000` showed 129 ms of CPU time on each server for one change of the topology, in one turn. 96% of it ranked all servers as commit witnesses for each led shard, with two streams in every comparison.

@@ -32,7 +32,7 @@ import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Answers queries from the applied state, once a quorum has confirmed that it is current. */
-public record QueryHandler(LeaderContext context, StatusQueries status, JobQueries jobs, ShardLoads loads) {
+public final class QueryHandler {
     private static final int DEFAULT_PAGE_SIZE = 1_000;
     private static final int MAX_PAGE_SIZE = 10_000;
 
@@ -41,6 +41,22 @@ public record QueryHandler(LeaderContext context, StatusQueries status, JobQueri
 
     private static final int CHANGES_PER_STEP = 1_024;
 
+    private final LeaderContext context;
+    private final StatusQueries status;
+    private final JobQueries jobs;
+    private final ShardLoads loads;
+    private final SharedQuery sharedStatus;
+    private final SharedQuery sharedShards;
+
+    public QueryHandler(LeaderContext context, StatusQueries status, JobQueries jobs, ShardLoads loads) {
+        this.context = context;
+        this.status = status;
+        this.jobs = jobs;
+        this.loads = loads;
+        sharedStatus = new SharedQuery(status::createStatusTask);
+        sharedShards = new SharedQuery(status::createShardsTask);
+    }
+
     public QueryTask createTask(AdminRequest request) {
         ClusterState state = context.state();
         AdminReply.Builder reply = AdminReply.newBuilder();
@@ -48,8 +64,8 @@ public record QueryHandler(LeaderContext context, StatusQueries status, JobQueri
             case STATUS ->
                 request.getStatus().getBrief()
                         ? () -> reply.setStatus(status.describeBriefStatus())
-                        : status.createStatusTask();
-            case SHARDS -> status.createShardsTask();
+                        : sharedStatus.joinNextRun();
+            case SHARDS -> sharedShards.joinNextRun();
             case UPGRADE -> () -> reply.setUpgrade(new UpgradeQueries(context).describeUpgrade());
             case MOVES -> status.listMoves(request.getMoves());
             case JOB -> () -> findJob(request.getJob().getJob());
