@@ -22,8 +22,8 @@ The wait now comes before the entry is logged, where it delays nothing else. A r
 
 | The store | Reported as held |
 |---|---|
-| Compacts level 0 | No file for the first 6 s. After that only each replica's oldest one, so that copies advance where such a compaction always runs. |
-| Has 14 files in level 0 | No file |
+| Compacts level 0, or that compaction is due | No file |
+| The same, 30 s after the last ingestion, with fewer than 14 files in level 0 | One file of each replica, so that copies advance where such a compaction always runs. All members select the first in the order of the scans. |
 
 The leader asks every 200 ms, so the files of that interval can still land in level 0. An entry that is in the log is ingested as before, and no message changed. A waiting file also makes the compaction urgent, as an ingestion does.
 
@@ -34,6 +34,16 @@ The leader asks every 200 ms, so the files of that interval can still land in le
 | Let the writer wait longer | It stops users' writes. |
 
 Rebuilds do not pass this gate. The store refuses their store files during such a compaction anyway.
+
+## The first version stalled
+
+It paused for only 6 s, and then admitted one file of each replica after another until level 0 had 14. On 12 machines, of which the host took up to 55%, no operation failed any more under stops and aborts.
+But three servers still ingested 61 to 116 files into level 0, and a rebalance sent nothing for 38 of its 107 s while the slowest recipient compacted. One server's log shows two faults:
+
+- RocksDB merges the files of level 0 among themselves, so their count stayed low while 45 arrived during one compaction. The next one then had 185 MB, outlasted the pause too, and so kept the cycle going.
+- Between two compactions of level 0, none ran for 0.7 s. The gate opened, and the second one began among the admitted files.
+
+By reading, two members could also each select another single file, because each took its own oldest request.
 
 ## Tests
 

@@ -1,5 +1,6 @@
 package io.shardfence.shard.copy;
 
+import com.google.protobuf.ByteString;
 import io.shardfence.protocol.env.InheritedTable;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.Envelope;
@@ -15,6 +16,7 @@ import io.shardfence.transfer.FetchListener;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,10 @@ public final class ReplicaTables {
     private static final long ENTRY_TIMEOUT_MS = 30_000;
     /** The leader repeats its requests several times within this time. */
     private static final long ABANDONMENT_TIMEOUT_MS = 1_000;
+
+    private static final Comparator<TableRequest> SCAN_ORDER = Comparator.comparingLong(TableRequest::getCopyId)
+            .thenComparing(request -> request.getFrom().getScanCursor().getPosition(), Long::compareUnsigned)
+            .thenComparing(request -> request.getFrom().getScanCursor().getKey(), ByteString.unsignedLexicographicalComparator());
 
     private final ServerContext server;
     private final ShardState state;
@@ -52,19 +58,23 @@ public final class ReplicaTables {
         return switch (server.store().requestIngestionCapacity()) {
             case UNLIMITED -> true;
             case ONE_FILE ->
-                tables.values().stream().noneMatch(table -> table.ingesting) && tableId == findOldestRequestedId();
+                tables.values().stream().noneMatch(table -> table.ingesting) && tableId == findFirstRequestedId();
             case NONE -> false;
         };
     }
 
-    /** A file that the leader no longer asks for stays until it expires, and must not keep the later ones waiting. */
-    private long findOldestRequestedId() {
+    /**
+     * All members select the same file, in whatever order its requests arrived. One that the leader no longer asks for stays until it
+     * expires, and must not keep the others waiting.
+     */
+    private long findFirstRequestedId() {
         long minExpiryTimeMs = server.getNowMs() + ENTRY_TIMEOUT_MS - ABANDONMENT_TIMEOUT_MS;
         return tables.values().stream()
                 .filter(table -> table.expiryTimeMs >= minExpiryTimeMs)
-                .mapToLong(table -> table.request.getTable().getId())
-                .findFirst()
-                .orElse(0);
+                .map(table -> table.request)
+                .min(SCAN_ORDER)
+                .map(request -> request.getTable().getId())
+                .orElse(0L);
     }
 
     private TableState getState(long tableId) {

@@ -23,6 +23,7 @@ import io.shardfence.protocol.wire.StagingReport;
 import io.shardfence.protocol.wire.TableFile;
 import io.shardfence.protocol.wire.TableReply;
 import io.shardfence.protocol.wire.TableRequest;
+import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.TableState;
 import io.shardfence.shard.state.Copy;
 import io.shardfence.shard.state.ScriptedShard;
@@ -92,26 +93,27 @@ class TableCopyTest {
 
     @Test
     void memberReportsOnlyTheFilesThatItsStoreCanTake() {
-        TableFile first = exportTable();
-        TableFile second = exportTable();
-        requestTables(first, second);
+        TableRequest first = createTableRequest(1);
+        TableRequest second = createTableRequest(-1);
+        requestTables(second, first);
         server.scheduler.runFor(100);
-        assertThat(requestTables(first, second)).containsExactly(first.getId(), second.getId());
+        assertThat(requestTables(second, first)).containsExactly(second, first);
 
         server.disk.setIngestionCapacity(IngestionCapacity.NONE);
-        assertThat(requestTables(first, second)).isEmpty();
+        assertThat(requestTables(second, first)).isEmpty();
 
         server.disk.setIngestionCapacity(IngestionCapacity.ONE_FILE);
-        assertThat(requestTables(first, second)).containsExactly(first.getId());
+        assertThat(requestTables(second, first)).containsExactly(first);
 
         server.scheduler.runFor(2_000);
-        assertThat(requestTables(second)).containsExactly(second.getId());
+        assertThat(requestTables(second)).containsExactly(second);
     }
 
     @Test
     void entryThatWasLoggedEarlierIsIngestedWhateverTheCapacity() {
-        TableFile table = exportTable();
-        requestTables(table);
+        TableRequest request = createTableRequest(0);
+        TableFile table = request.getTable();
+        requestTables(request);
         server.scheduler.runFor(100);
         server.disk.setIngestionCapacity(IngestionCapacity.NONE);
 
@@ -500,24 +502,27 @@ class TableCopyTest {
         return exports.get(0).table();
     }
 
-    /** Asks for {@code tables} as a leader would, and returns the ids of those that the immediate replies report as held. */
-    private List<Long> requestTables(TableFile... tables) {
-        server.drainMessages(Envelope::hasTableReply);
-        for (TableFile table : tables) {
-            shard.onTableRequest(
-                    PEER,
-                    TableRequest.newBuilder()
-                            .setShard(1)
-                            .setCopyId(COPY_ID)
-                            .setTable(table)
-                            .addSources(1)
-                            .build());
+    private TableRequest createTableRequest(long firstPosition) {
+        return TableRequest.newBuilder()
+                .setShard(1)
+                .setCopyId(COPY_ID)
+                .setTable(exportTable())
+                .setFrom(CopyCursor.newBuilder().setScanCursor(RowCursor.newBuilder().setPosition(firstPosition)))
+                .addSources(1)
+                .build();
+    }
+
+    /** Sends {@code requests} as a leader would, and returns those whose files the immediate replies report as held. */
+    private List<TableRequest> requestTables(TableRequest... requests) {
+        List<TableRequest> heldRequests = new ArrayList<>();
+        for (TableRequest request : requests) {
+            server.drainMessages(Envelope::hasTableReply);
+            shard.onTableRequest(PEER, request);
+            if (server.takeMessage(Envelope::hasTableReply).getTableReply().getState() == TableState.TABLE_STATE_HELD) {
+                heldRequests.add(request);
+            }
         }
-        return server.drainMessages(Envelope::hasTableReply).stream()
-                .map(Envelope::getTableReply)
-                .filter(reply -> reply.getState() == TableState.TABLE_STATE_HELD)
-                .map(TableReply::getTableId)
-                .toList();
+        return heldRequests;
     }
 
     private CopyRequest createRequest(TableFile table) {

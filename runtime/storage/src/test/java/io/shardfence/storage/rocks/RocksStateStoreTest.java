@@ -364,14 +364,14 @@ class RocksStateStoreTest {
     }
 
     @Test
-    void storeTakesNoFileWhileLevel0IsNearlyFull() throws RocksDBException {
+    void storeTakesNoFileWhileACompactionOfLevel0IsDue() throws RocksDBException {
         try (StoreDriver driver = openStore()) {
             RocksDB rocks = driver.store.getDatabase().rocks;
             rocks.setOptions(MutableColumnFamilyOptions.parse("disable_auto_compactions=true")
                     .build());
             assertThat(driver.store.requestIngestionCapacity()).isEqualTo(IngestionCapacity.UNLIMITED);
 
-            for (int flush = 0; flush < 14; flush++) {
+            for (int flush = 0; flush < StateDatabase.LEVEL0_FILE_COUNT; flush++) {
                 driver.loadRows(0, 10);
             }
             driver.pollUntil(() -> driver.store.requestIngestionCapacity() == IngestionCapacity.NONE);

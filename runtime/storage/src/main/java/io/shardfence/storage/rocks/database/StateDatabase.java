@@ -44,7 +44,7 @@ public final class StateDatabase {
     public static final long READAHEAD_BYTES = 512 << 10;
 
     /** Level 0 is compacted at {@link StoreSizes#getBaseLevelBytes}, or at this many files of any size. */
-    private static final int LEVEL0_FILE_COUNT = 10;
+    public static final int LEVEL0_FILE_COUNT = 10;
 
     /** A file of the last level keeps a deleted value that a snapshot needed, so each is rewritten after this many periods. */
     private static final int LAST_LEVEL_ERASURE_PERIOD_COUNT = 3;

@@ -102,6 +102,7 @@ public final class BackgroundMonitor {
 
     public void recordIngestion(long byteCount) {
         ingestedByteCount.addAndGet(byteCount);
+        ingestionGate.recordIngestion(getNowMs());
     }
 
     public IngestionCapacity requestIngestionCapacity() {
@@ -177,8 +178,10 @@ public final class BackgroundMonitor {
                 level0FileCount,
                 (double) level0CompactionBytes / maxLevel0CompactionBytes,
                 (double) upperLevelBytes / Math.max(1, spareBytes));
+        boolean isLevel0Due = level0FileCount >= StateDatabase.LEVEL0_FILE_COUNT
+                || getLevelBytes(statistics, 0) >= database.sizes.getBaseLevelBytes(appliedPrefixCount);
         ingestionGate.recordSample(
-                canCompact ? level0FileCount : 0, database.level0Compactions.isRunning(), getNowMs());
+                level0FileCount, canCompact && isLevel0Due, database.level0Compactions.isRunning(), getNowMs());
         double pressure = backlog.computePressure();
         compactionBehind = pressure >= 1;
         writeThrottle.setRate(backlog.computeWriteBytesPerSecond());
@@ -189,7 +192,7 @@ public final class BackgroundMonitor {
         boolean ingesting =
                 ingestedBytesPerSecond > IDLE_INGESTION_BYTES_PER_SECOND || ingestionGate.hasWaitingFile(getNowMs());
         database.compactionPriority.setLevel0Urgent(ingesting);
-        long ingestionRate = ingesting && database.level0Compactions.isRunning()
+        long ingestionRate = ingesting && (isLevel0Due || database.level0Compactions.isRunning())
                 ? Math.max(MIN_INGESTION_BYTES_PER_SECOND, 2 * ingestedBytesPerSecond)
                 : 0;
         baseBytesPerSecond = unpaced
