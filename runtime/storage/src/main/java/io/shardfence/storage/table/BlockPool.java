@@ -2,12 +2,12 @@ package io.shardfence.storage.table;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The buffers in which pieces collect for the disk. A written one is reused once it has been relayed, or else as late as possible, so that
- * relaying reads nothing from the disk. Only the transfer thread uses the pool.
+ * The buffers in which pieces collect for the disk. A written one is reused as late as possible, so that relaying its bytes
+ * reads nothing from the disk. Only the transfer thread uses the pool.
  */
 final class BlockPool {
     /** The pool grows beyond this only while no block has been written. */
@@ -30,25 +30,16 @@ final class BlockPool {
     }
 
     private ByteBuffer takeBuffer() {
-        Block reused = blocks.size() < CACHED_BLOCK_COUNT ? null : findReusableBlock();
-        if (reused == null) {
-            return allocator.get();
-        }
-        blocks.remove(reused);
-        reused.onReuse.run();
-        return reused.buffer;
-    }
-
-    private @Nullable Block findReusableBlock() {
-        Block oldest = null;
-        for (Block block : blocks) {
-            if (block.released && block.relayed) {
-                return block;
-            } else if (block.released && oldest == null) {
-                oldest = block;
+        for (Iterator<Block> iterator = blocks.iterator();
+                blocks.size() >= CACHED_BLOCK_COUNT && iterator.hasNext(); ) {
+            Block block = iterator.next();
+            if (block.released) {
+                iterator.remove();
+                block.onReuse.run();
+                return block.buffer;
             }
         }
-        return oldest;
+        return allocator.get();
     }
 
     static final class Block {
@@ -57,9 +48,6 @@ final class BlockPool {
 
         /** Set by any thread when no write needs the buffer any more. */
         volatile boolean released;
-
-        /** Its last byte has been read for the next node of a chain, which reads in order. */
-        boolean relayed;
 
         private final Runnable onReuse;
 

@@ -163,8 +163,6 @@ final class DiskTable implements IncomingTable {
         Block block = blocks.get(offset / BLOCK_BYTES);
         if (block != null) {
             block.buffer.get((int) (offset % BLOCK_BYTES), target, targetIndex, byteCount);
-            long endOffset = offset + byteCount;
-            block.relayed |= byteCount > 0 && (endOffset % BLOCK_BYTES == 0 || endOffset == table.getByteCount());
         }
         return block != null;
     }
