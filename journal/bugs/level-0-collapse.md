@@ -48,3 +48,5 @@ By reading, two members could also each select another single file, because each
 ## Tests
 
 `TableCopyTest` and `IngestionGateTest` check the rule, and `RocksStateStoreTest` that a real store closes and opens the gate.
+
+The collapse was not reproduced on one machine. Under a closed loop of writes, 8 of about 700 ingested files landed in level 0 without the gate, and none of 546 with it. Both runs ended early, when the overloaded machine's coordinators timed out.
