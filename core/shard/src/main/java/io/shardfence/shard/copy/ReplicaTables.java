@@ -32,7 +32,9 @@ public final class ReplicaTables {
 
     private static final Comparator<TableRequest> SCAN_ORDER = Comparator.comparingLong(TableRequest::getCopyId)
             .thenComparing(request -> request.getFrom().getScanCursor().getPosition(), Long::compareUnsigned)
-            .thenComparing(request -> request.getFrom().getScanCursor().getKey(), ByteString.unsignedLexicographicalComparator());
+            .thenComparing(
+                    request -> request.getFrom().getScanCursor().getKey(),
+                    ByteString.unsignedLexicographicalComparator());
 
     private final ServerContext server;
     private final ShardState state;

@@ -17,13 +17,13 @@ import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.MovePhase;
 import io.shardfence.protocol.wire.PrepareMove;
 import io.shardfence.protocol.wire.ReplicaState;
+import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.ShardEntry;
 import io.shardfence.protocol.wire.StagedCopy;
 import io.shardfence.protocol.wire.StagingReport;
 import io.shardfence.protocol.wire.TableFile;
 import io.shardfence.protocol.wire.TableReply;
 import io.shardfence.protocol.wire.TableRequest;
-import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.TableState;
 import io.shardfence.shard.state.Copy;
 import io.shardfence.shard.state.ScriptedShard;
@@ -507,7 +507,8 @@ class TableCopyTest {
                 .setShard(1)
                 .setCopyId(COPY_ID)
                 .setTable(exportTable())
-                .setFrom(CopyCursor.newBuilder().setScanCursor(RowCursor.newBuilder().setPosition(firstPosition)))
+                .setFrom(CopyCursor.newBuilder()
+                        .setScanCursor(RowCursor.newBuilder().setPosition(firstPosition)))
                 .addSources(1)
                 .build();
     }
