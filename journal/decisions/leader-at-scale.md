@@ -50,7 +50,7 @@ Creating the cluster's state still takes one cold turn of about 0.3 s, once.
 ## Hedged queries
 
 On 400 machines, `status` took 10 to 20 s for each of 20 clients while the leader's loop was 66% busy. By reading, a client hedges a slow `status` to every coordinator, each forwards it, and the leader computed all five,
-one after another, in the half of its thread that queries get. All waiting calls of `status`, and those of `shard list`, now share one computation that begins after their read confirmations. A call so waits for at most two of each.
+one after another, in the half of its thread that queries get. A profile then had 68% of the loop in `status`. All waiting calls of `status`, and those of `shard list`, now share one computation that begins after their read confirmations. A call so waits for at most two of each.
 
 ## A topology change on the servers
 
@@ -102,3 +102,13 @@ The balancer no longer chooses a recipient for 15 s after it has let a freeze ti
 
 The order of the moves was left alone. The lightest recipient goes first, so a slow server's shards have priority as soon as they lag, and [in a model](rebalance-tail.md#what-scheduling-cannot-do) every order ends within 2% of the slowest server's own time.
 Only giving that server less data would help, which needs a measure of its speed that lasts, and was not built.
+
+## On 400 machines
+
+5e244e7d has all these changes except the witnesses' ranking and the shared queries. Its run had other machines and rows than the earlier one, so the differences are not due to the code alone.
+
+| | Before | After | Target |
+|---|---|---|---|
+| p99 time to safe, ms: calm, step-down, `kill -9`, silent leader | 163, 315, 320, 577 | 91, 152, 165, 439 | 50, 50, 100, 450 |
+| Elections of the coordinators without a fault | 1 | 0 | 0 |
+| A reshard under step-downs, s | 162 | 19 | |
