@@ -61,4 +61,4 @@ brought all of them back. A first attempt imported while the donor was still sav
 ## Left out
 
 The web page, Grafana, the return of a zone, Java clients during an upgrade, and `/ready` behind a partition were not run. The code of `/ready` and `--repair-max-lost`
-was read without a finding. The correction of ownership still has no model, and a shard of one replica on an old disk gets none.
+was read without a finding. The correction of ownership still has no model, and a shard of one replica on an old disk gets none. Both were added later: see [missed-correction](../bugs/missed-correction.md) and [replica-1](../bugs/replica-1.md).

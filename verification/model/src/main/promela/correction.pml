@@ -1,11 +1,13 @@
 /*
- * The correction of a shard's ownership after `recover --trust-disks`, in two independent parts.
+ * The correction of a shard's ownership after `recover --trust-disks` or the start of a sole replica, in three independent parts.
  *
- * Without `splitsChunks`, three voters elect leaders, and two of them have been trusted. Entries are replicated one at a time,
+ * By default, three voters elect leaders, and two of them have been trusted. Entries are replicated one at a time,
  * and a leader may fail after any of them.
  *
  * With `splitsChunks`, a donor holds the inherited receipt of a move that the coordinators have aborted, although they may have
  * lost its commit. They split the chunks, and may then move half of another chunk. The donor may go back to any earlier disk.
+ *
+ * With `hasSoleReplica`, one chunk moves to and from a shard of one replica, which restarts on its current disk or on any earlier one.
  */
 
 #include "checks.pml"
@@ -13,18 +15,23 @@
 #define VOTERS 3
 #define MAX_LENGTH (2 * MAX_TERM)
 
-bool splitsChunks;
+bool splitsChunks, hasSoleReplica;
 
 mtype = {
   DoubtPrecedesService, /* no leader serves before a doubt is committed */
   CutoverIsNotUndone,   /* the donor keeps its receipt if the recipient has applied the commit */
   OwnershipFollowsMap,  /* a corrected shard owns what the map says */
-  MarksAreCleared, CorrectionDefersSplit, CorrectionDropsReceipt /* goals */
+  RestartIsNotCorrected, /* a sole replica that has lost no entry applies no correction */
+  MarksAreCleared, CorrectionDefersSplit, CorrectionDropsReceipt, OldDiskIsCorrected, CheckAppliesCommit /* goals */
 };
 mtype = {
   two_leaders_clear_mark,    /* two committed entries of any later leaders clear a mark */
   correction_always_splits,  /* a correction with more chunks drops the receipts */
-  correction_never_splits    /* it keeps them even if the map divides one of the shard's chunks */
+  correction_never_splits,   /* it keeps them even if the map divides one of the shard's chunks */
+  sole_replica_skips_check,  /* a sole replica serves directly after its start */
+  any_list_ends_check,       /* a directive from before the start ends the check */
+  check_precedes_decision,   /* the coordinators answer a check while they hold an undecided receipt of that shard */
+  check_ignores_receipts     /* the check compares with the map before it applies the listed commits */
 };
 
 #define ACTION(guard, effect) d_step { (guard) -> effect }
@@ -144,6 +151,99 @@ proctype Splitter() {
   od
 }
 
+/* ---- The check after the start of a sole replica: RaftGroup.becomeLeader, Directives and OwnershipRepair.matchesMap ---- */
+
+#define MAX_MOVES 3
+#define MAX_STARTS 3
+
+/* A move id of 0 stands for none. The shard serves the chunk if it owns it, and has neither a receipt nor a doubt. */
+typedef Shard { bool ownsChunk; byte receiptMoveId; byte appliedMoveId };
+typedef List { bool isSent; byte moveId; bool isCommitted; byte doubtId; bool mapOwnsChunk };
+Shard shard, oldShard;
+List list; /* the last directive, which may arrive after any delay */
+byte shardDoubtId, startCount;
+bool hasLostEntries;
+byte moveCount, listedMoveId, reportedDoubtId;
+bool moveIsCommitted, holdsReceipt, mapOwnsChunk;
+
+inline copyShard(target, source) {
+  target.ownsChunk = source.ownsChunk;
+  target.receiptMoveId = source.receiptMoveId;
+  target.appliedMoveId = source.appliedMoveId
+}
+
+inline StartShard() {
+  printf("STEP StartShard hasLostEntries=%d\n", hasLostEntries);
+  startCount++;
+  shardDoubtId = (HAS_RACE(sole_replica_skips_check) -> 0 : startCount)
+}
+
+inline SendList() {
+  printf("STEP SendList\n");
+  list.isSent = true;
+  list.moveId = listedMoveId;
+  list.isCommitted = moveIsCommitted;
+  list.mapOwnsChunk = mapOwnsChunk;
+  list.doubtId = (holdsReceipt && !HAS_RACE(check_precedes_decision) -> 0 : reportedDoubtId)
+}
+
+#define acceptsList (list.isSent && (shardDoubtId == 0 || list.doubtId == shardDoubtId || HAS_RACE(any_list_ends_check)))
+#define listCommitsReceipt (list.isCommitted && shard.receiptMoveId == list.moveId)
+#define matchesMap \
+  ((!list.isCommitted || listCommitsReceipt || shard.appliedMoveId == list.moveId) && \
+   (shard.ownsChunk != (listCommitsReceipt && !HAS_RACE(check_ignores_receipts))) == list.mapOwnsChunk)
+
+/* A recipient issues its receipt at some later time, so `issuesReceipt` may be false. */
+inline ApplyList(issuesReceipt) {
+  printf("STEP ApplyList move=%d isCommitted=%d\n", list.moveId, list.isCommitted);
+  if
+  :: shardDoubtId != 0 && !matchesMap ->
+     check(RestartIsNotCorrected, hasLostEntries);
+     markGoal(OldDiskIsCorrected, shard.ownsChunk != list.mapOwnsChunk);
+     shard.ownsChunk = list.mapOwnsChunk;
+     shard.appliedMoveId = (list.isCommitted -> list.moveId : 0)
+  :: else ->
+     markGoal(CheckAppliesCommit, shardDoubtId != 0 && listCommitsReceipt);
+     shard.ownsChunk = (shard.ownsChunk != listCommitsReceipt);
+     shard.appliedMoveId = (listCommitsReceipt -> list.moveId : shard.appliedMoveId)
+  fi;
+  shard.receiptMoveId = (!list.isCommitted && (issuesReceipt || shard.receiptMoveId == list.moveId) -> list.moveId : 0);
+  shardDoubtId = 0;
+  list.isSent = false
+}
+
+/* A shard with a doubt reports no copy. */
+inline ReceiveReport() {
+  printf("STEP ReceiveReport\n");
+  reportedDoubtId = shardDoubtId;
+  if
+  :: shardDoubtId == 0 && listedMoveId != 0 && !moveIsCommitted && shard.receiptMoveId == listedMoveId ->
+     holdsReceipt = true
+  :: shardDoubtId == 0 && moveIsCommitted && shard.appliedMoveId == listedMoveId ->
+     listedMoveId = 0;
+     moveIsCommitted = false
+  :: else
+  fi
+}
+
+proctype SoleReplica() {
+  do
+  :: ACTION(listedMoveId == 0 && moveCount < MAX_MOVES, printf("STEP OpenMove\n"); moveCount++; listedMoveId = moveCount)
+  :: ACTION(holdsReceipt, printf("STEP CommitMove\n"); holdsReceipt = false; moveIsCommitted = true; mapOwnsChunk = !mapOwnsChunk)
+  :: ACTION(listedMoveId != 0 && !moveIsCommitted, printf("STEP AbortMove\n"); holdsReceipt = false; listedMoveId = 0)
+  :: ACTION(true, SendList())
+  :: ACTION(true, ReceiveReport())
+  :: ACTION(acceptsList, ApplyList(false))
+  :: ACTION(acceptsList, ApplyList(true))
+  :: ACTION(true, printf("STEP CopyDisk\n"); copyShard(oldShard, shard))
+  :: ACTION(startCount < MAX_STARTS, StartShard())
+  :: ACTION(startCount < MAX_STARTS, copyShard(shard, oldShard); hasLostEntries = true; StartShard())
+  :: ACTION(shardDoubtId == 0,
+       check(OwnershipFollowsMap,
+             (shard.ownsChunk != (moveIsCommitted && shard.receiptMoveId == listedMoveId)) == mapOwnsChunk))
+  od
+}
+
 init {
   byte index;
   atomic {
@@ -153,6 +253,7 @@ init {
        donor.hasReceipt = true;
        oldDisk.hasReceipt = true;
        run Splitter()
+    :: hasSoleReplica -> run SoleReplica()
     :: else ->
        isMarked[0] = true;
        isMarked[1] = true;

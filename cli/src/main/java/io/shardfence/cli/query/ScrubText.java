@@ -33,9 +33,10 @@ public final class ScrubText {
         }
         scrub.getProblemsList().forEach(problem -> text.append("\n  " + Text.escapeUnprintable(problem)));
         if (scrub.getSavedFileCount() > 0) {
-            text.append("\n  rows that differed between replicas, or that `recover` took from a shard, are saved in "
-                    + Text.formatCount(scrub.getSavedFileCount(), "file")
-                    + "; compare them, import the right rows, and delete the files:");
+            text.append(
+                    "\n  rows that differed between replicas, or that a shard gave up after `recover` or on an old disk, are saved in "
+                            + Text.formatCount(scrub.getSavedFileCount(), "file")
+                            + "; compare them, import the right rows, and delete the files:");
             scrub.getSavedFilesList().forEach(file -> text.append("\n    " + Text.escapeUnprintable(file)));
         }
         return text.toString();

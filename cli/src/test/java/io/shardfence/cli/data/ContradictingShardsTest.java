@@ -15,14 +15,17 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The coordinator and shard 0 return with unmarked volumes from before a move to shard 1, so both shards claim its chunks. */
+/**
+ * The coordinator and shard 0 return with unmarked volumes from before a move to shard 1, so both shards claim its chunks. Each shard has two
+ * replicas, because a sole replica serves nothing beside coordinators that have lost entries.
+ */
 @Timeout(600)
 class ContradictingShardsTest {
-    private static final List<String> RESTORED_NODES = List.of("coordinator-1", "server-1");
+    private static final List<String> RESTORED_NODES = List.of("coordinator-1", "server-1", "server-2");
 
     @RegisterExtension
     final TestCluster cluster = new TestCluster(new LocalClusterOptions(
-            1, 2, null, layout -> layout.setShardCount(2).setReplicaCount(1).setChunkCount(4)));
+            1, 4, null, layout -> layout.setShardCount(2).setReplicaCount(2).setChunkCount(4)));
 
     @Test
     void exportFailsAndSalvageSavesTheRowsThatTheOldShardHides(@TempDir Path volumes, @TempDir Path outputDirectory)

@@ -99,5 +99,10 @@ public interface StateMachine {
         default ByteString createRollbackCommand(long id) {
             return ByteString.EMPTY;
         }
+
+        /** As {@link #createRollbackCommand}, for the election of a sole voter, which cannot know whether it has lost entries. */
+        default ByteString createSoleVoterCommand(long id) {
+            return ByteString.EMPTY;
+        }
     }
 }

@@ -116,6 +116,7 @@ enum Bounds {
     LOST_COMMIT(Specification.INHERITED_RECEIPTS, "maxRollbacks = 2"),
     TRUSTED_DISKS(Specification.CORRECTION, "splitsChunks = false"),
     CORRECTED_SPLIT(Specification.CORRECTION, "splitsChunks = true"),
+    SOLE_REPLICA(Specification.CORRECTION, "hasSoleReplica = true"),
     WITNESSED_ROLLBACK(Specification.WITNESSES, "grows = false"),
     WITNESSED_GROWTH(Specification.WITNESSES, "grows = true"),
     ROLLING_UPGRADE(Specification.UPGRADE, "losesFinalization = true"),

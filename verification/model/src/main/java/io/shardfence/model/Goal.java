@@ -70,6 +70,8 @@ enum Goal {
     MARKS_ARE_CLEARED(Bounds.TRUSTED_DISKS, "MarksAreCleared"),
     CORRECTION_DEFERS_SPLIT(Bounds.CORRECTED_SPLIT, "CorrectionDefersSplit"),
     CORRECTION_DROPS_RECEIPT(Bounds.CORRECTED_SPLIT, "CorrectionDropsReceipt"),
+    OLD_DISK_IS_CORRECTED(Bounds.SOLE_REPLICA, "OldDiskIsCorrected"),
+    CHECK_APPLIES_COMMIT(Bounds.SOLE_REPLICA, "CheckAppliesCommit"),
     RECOVERY_COMPLETES_MOVE(Bounds.RECOVERED_COORDINATORS, "RecoveryCompletesMove"),
     RECOVERY_ABORTS_PREPARED_MOVE(Bounds.RECOVERED_COORDINATORS, "RecoveryAbortsPreparedMove"),
     MOVE_FOLLOWS_ROLLBACK(Bounds.WITNESSED_ROLLBACK, "MoveFollowsRollback"),

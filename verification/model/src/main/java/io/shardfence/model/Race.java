@@ -405,6 +405,20 @@ public enum Race implements KnownRace {
             Bounds.CORRECTED_SPLIT,
             "OwnershipFollowsMap",
             "A correction of ownership defers a split although the map divides a chunk."),
+    SOLE_REPLICA_SKIPS_CHECK(
+            Bounds.SOLE_REPLICA, "OwnershipFollowsMap", "A sole replica serves directly after its start."),
+    ANY_LIST_ENDS_CHECK(
+            Bounds.SOLE_REPLICA,
+            "OwnershipFollowsMap",
+            "A directive from before a sole replica's start ends its check."),
+    CHECK_PRECEDES_DECISION(
+            Bounds.SOLE_REPLICA,
+            "OwnershipFollowsMap",
+            "The coordinators answer a check while they hold an undecided receipt of that shard."),
+    CHECK_IGNORES_RECEIPTS(
+            Bounds.SOLE_REPLICA,
+            "RestartIsNotCorrected",
+            "A restart during a cutover causes a correction of ownership."),
     INHERITED_RECEIPT_IS_DROPPED(
             Bounds.LOST_COMMIT,
             "CutoverIsNotUndone",

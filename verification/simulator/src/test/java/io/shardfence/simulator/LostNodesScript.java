@@ -63,6 +63,11 @@ final class LostNodesScript {
         simulation.waitUntil(
                 "no write is pending", () -> IntStream.range(0, KEY_COUNT).noneMatch(key -> busyKeys[key]));
         client = cluster.startClient();
+        writeAllKeysWithCachedRoutes();
+    }
+
+    /** Uses the client of the last {@link #writeAllKeys}, which must have no pending write. */
+    void writeAllKeysWithCachedRoutes() {
         long firstValue = lastValue + 1;
         IntStream.range(0, KEY_COUNT).forEach(key -> writeKey(key, TIMEOUT_MS));
         simulation.waitUntil(

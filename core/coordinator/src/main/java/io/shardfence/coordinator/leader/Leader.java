@@ -312,8 +312,12 @@ public final class Leader implements StateListener {
 
     /** {@code previous} is the shard's report before this one, and {@code hadLeader} whether its sender was connected. */
     public void onReport(ShardReport report, ShardReport previous, boolean hadLeader) {
-        if (report.getShard() >= context.state().getTopology().getShardsCount()
-                || report.getHistoryNumber() < context.state().getTopology().getHistoryNumber()) {
+        if (report.getShard() >= context.state().getTopology().getShardsCount()) {
+            return;
+        }
+        // After a restore of volumes, a shard with a doubt keeps its old history number until it has the answer.
+        directives.answerDoubt(report);
+        if (report.getHistoryNumber() < context.state().getTopology().getHistoryNumber()) {
             return;
         }
         rollbackDetector.onReport(report);

@@ -142,18 +142,23 @@ public final class DirectiveSender {
                 .forEach(this::markChanged);
     }
 
+    /** Sends a new list if {@code report} has a doubt of ownership that the shard's last list does not answer. */
+    public void answerDoubt(ShardReport report) {
+        if (report.getOwnershipDoubtId() != 0
+                && report.getOwnershipDoubtId()
+                        != getChannel(report.getShard())
+                                .message
+                                .getDirective()
+                                .getOwnershipCorrection()
+                                .getDoubtId()) {
+            markChanged(report.getShard());
+        }
+    }
+
     public void onReport(ShardReport report, boolean hasNewLeader) {
         int shard = report.getShard();
         Channel channel = getChannel(shard);
         abortConfirmations.onReport(report);
-        if (report.getOwnershipDoubtId() != 0
-                && report.getOwnershipDoubtId()
-                        != channel.message
-                                .getDirective()
-                                .getOwnershipCorrection()
-                                .getDoubtId()) {
-            markChanged(shard);
-        }
         // A shard that keeps a receipt has applied only a part of its list.
         if (report.getTerm() == context.term()
                 && report.getSequence() > channel.acknowledgedSequence

@@ -324,7 +324,8 @@ public record HealthQueries(LeaderContext context, HealthProber prober) {
             outage = "it is forming";
         } else if (group != Groups.COORDINATOR
                 && context.reports().getReport(group).getOwnershipDoubtId() != 0) {
-            outage = "after `recover` it waits for the coordinators to confirm its chunks";
+            outage =
+                    "after `recover` or the start of its only replica, it waits for the coordinators to confirm its chunks";
         } else if (group != Groups.COORDINATOR
                 && context.liveness()
                         .getRecentHeartbeat(context.reports().getLeaderNode(group))

@@ -83,7 +83,7 @@ record HealthWarnings(LeaderContext context, List<GroupCondition> groups) {
         return ranges.isEmpty()
                 ? Optional.empty()
                 : Optional.of(
-                        "a `recover` of the last 24 hours has lost rows of ranges that had just moved; unless you have done so,"
+                        "in the last 24 hours, a `recover` or an old disk has lost rows of ranges that had just moved; unless you have done so,"
                                 + " import them from saved-rows/ or from a backup: " + String.join(" ", ranges));
     }
 

@@ -420,12 +420,17 @@ public final class RaftGroup implements SnapshotGroup, ElectionGroup {
         }
         setLeader(host.nodeId);
         leaderRole = new Leader(this, host, leadershipId);
-        leaderRole.start(
-                startsBranch,
-                mayBeRolledBack
-                        ? host.machineFactory.createRollbackCommand(
-                                host.environment.random().nextLong() | 1)
-                        : ByteString.EMPTY);
+        leaderRole.start(startsBranch, createRollbackCommand(mayBeRolledBack));
+    }
+
+    private ByteString createRollbackCommand(boolean mayBeRolledBack) {
+        if (!mayBeRolledBack && getVoters().size() > 1) {
+            return ByteString.EMPTY;
+        }
+        long commandId = host.environment.random().nextLong() | 1;
+        return mayBeRolledBack
+                ? host.machineFactory.createRollbackCommand(commandId)
+                : host.machineFactory.createSoleVoterCommand(commandId);
     }
 
     @Override

@@ -336,6 +336,11 @@ public final class ServerNode implements Endpoint {
         public ByteString createRollbackCommand(long id) {
             return ShardEntry.newBuilder().setDoubtOwnership(id).build().toByteString();
         }
+
+        @Override
+        public ByteString createSoleVoterCommand(long id) {
+            return ShardEntry.newBuilder().setCheckOwnership(id).build().toByteString();
+        }
     }
 
     private Optional<List<Integer>> findAssignedShards() {

@@ -194,6 +194,7 @@ final class ShardReplica implements StateMachine {
             case MEASURED_CHUNKS -> ChunkMeasurement.applyResults(state, entry.getMeasuredChunks());
             case FENCE_HISTORY -> HistoryFencing.applyFence(state, entry.getFenceHistory());
             case DOUBT_OWNERSHIP -> OwnershipRepair.doubtOwnership(state, entry.getDoubtOwnership());
+            case CHECK_OWNERSHIP -> OwnershipRepair.beginCheck(state, entry.getCheckOwnership());
             case REDEEM_TOKEN -> state.redeemToken(entry.getRedeemToken());
             case SCRUB_STEP, SCRUB_RESULT, EXPORT_STEP -> true;
             case ACTION_NOT_SET ->

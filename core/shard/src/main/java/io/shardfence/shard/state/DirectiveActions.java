@@ -29,12 +29,13 @@ public final class DirectiveActions {
         if (!isAccepted(state, directive)) {
             return false;
         }
+        boolean isCorrection = OwnershipRepair.isCorrection(state, directive);
         ChunkRange initial = directive.getInitialChunks();
         if (!state.isInitialized() && initial.getStart() < initial.getEnd()) {
             state.ownership.assign(
                     new Extent(initial.getStart(), initial.getEnd(), state.shard, state.rules.getStorageId(0), 0));
         }
-        if (state.doubtsOwnership()) {
+        if (isCorrection) {
             applyCorrection(directive);
             return true;
         }

@@ -3,6 +3,7 @@ package io.shardfence.shard.state;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.wire.ChunkRange;
+import io.shardfence.protocol.wire.CopyDirective;
 import io.shardfence.protocol.wire.CopyState;
 import io.shardfence.protocol.wire.Directive;
 import io.shardfence.protocol.wire.MovePhase;
@@ -16,8 +17,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Aligns a shard with the chunk map after {@code recover --lost-nodes} or {@code --trust-disks}. Its log may lack the commits of moves that the other
- * shard has applied and the coordinators have closed, which would leave chunks with two owners or none.
+ * Aligns a shard with the chunk map after {@code recover --lost-nodes} or {@code --trust-disks}, or after the start of a sole replica on an old
+ * disk. Its log may lack the commits of moves that the other shard has applied and the coordinators have closed, which would leave chunks with
+ * two owners or none.
  */
 public final class OwnershipRepair {
     private static final Logger LOG = LoggerFactory.getLogger(OwnershipRepair.class);
@@ -40,14 +42,55 @@ public final class OwnershipRepair {
 
     /** From now on the shard serves nothing, and applies only a directive that has the correction for {@code doubtId}. */
     public static boolean doubtOwnership(ShardState state, long doubtId) {
-        state.replaceFence(
-                state.getFence().toBuilder().setOwnershipDoubtId(doubtId).build());
+        setDoubt(state, doubtId, false);
         return true;
+    }
+
+    /** As {@link #doubtOwnership}, but unless the shard already needs a correction, it applies that directive as usual if it matches the map. */
+    public static boolean beginCheck(ShardState state, long doubtId) {
+        setDoubt(state, doubtId, !state.doubtsOwnership() || state.getFence().getDoubtIsCheck());
+        return true;
+    }
+
+    private static void setDoubt(ShardState state, long doubtId, boolean isCheck) {
+        state.replaceFence(state.getFence().toBuilder()
+                .setOwnershipDoubtId(doubtId)
+                .setDoubtIsCheck(isCheck)
+                .build());
     }
 
     /** Returns whether applying {@code directive} would correct the shard's ownership. */
     public static boolean isCorrection(ShardState state, Directive directive) {
-        return state.doubtsOwnership() && DirectiveActions.isAccepted(state, directive);
+        return state.doubtsOwnership()
+                && DirectiveActions.isAccepted(state, directive)
+                && !(state.getFence().getDoubtIsCheck() && new OwnershipRepair(state, directive).matchesMap(directive));
+    }
+
+    /** Returns whether the shard has a receipt for each commit in {@code directive}, and owns exactly the assigned chunks after them. */
+    private boolean matchesMap(Directive directive) {
+        BitSet ownedChunks = new BitSet();
+        List<ChunkRange> ownedRanges = state.isInitialized()
+                ? new ChunkSpace(chunkCount)
+                        .refineRanges(
+                                state.ownership.getOwnedRanges(),
+                                state.getSpace().chunkCount())
+                : List.of(directive.getInitialChunks());
+        ownedRanges.forEach(range -> ownedChunks.set(range.getStart(), range.getEnd()));
+        for (CopyDirective listed : directive.getCopiesList()) {
+            if (listed.getPhase() != MovePhase.MOVE_PHASE_COMMITTED) {
+                continue;
+            }
+            Copy copy = state.copies.findById(listed.getCopyId());
+            if (copy == null
+                    || copy.getMoveId() != listed.getMoveId()
+                    || !(copy.hasReceipt() || copy.state == CopyState.COPY_STATE_APPLIED)) {
+                return false;
+            }
+            if (copy.hasReceipt()) {
+                refineRanges(copy).forEach(range -> ownedChunks.set(range.getStart(), range.getEnd(), !copy.outgoing));
+            }
+        }
+        return ownedChunks.equals(assignedChunks);
     }
 
     /**
