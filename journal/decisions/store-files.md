@@ -31,6 +31,7 @@ The first version let a transfer expire if its checkpoint was not complete withi
 |---|---|
 | The Java API refuses a store's file | The flag is set through the C API |
 | Levels in the wrong order give a right scan and a wrong `get` | No two store files overlap. The changes are merged by sequence number. |
+| The versions of a key lie in two files of one level | Only the file with the earliest can be a base ([the bug](../bugs/stale-row-after-rebuild.md)) |
 | Hidden tombstones bring deleted rows back | The raw iterator. The range of a received file is read with it too, since a file may have only deletions. |
 | Level 0 holds other groups' keys, and a range tombstone spans groups | Neither is ever a base |
 | Rows that only `DeletedRanges` hides | Their page is exported as rows |

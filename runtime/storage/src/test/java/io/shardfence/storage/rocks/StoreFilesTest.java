@@ -116,6 +116,36 @@ class StoreFilesTest {
         assertThat(rowPartCount).isLessThanOrEqualTo(1);
     }
 
+    /** A compaction ends a file at any entry, so the next file of its level may begin with an earlier version of the same key. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keyWithVersionsInTwoFilesOfOneLevelArrivesWithTheLatest(boolean isDeleted) {
+        Random random = new Random(1);
+        for (int version = 0; version < 3; version++) {
+            source.store.commit();
+            source.store.openSnapshot(RANGE);
+            for (int row = 0; row < ROW_COUNT; row++) {
+                byte[] value = new byte[random.nextInt(1_000)];
+                random.nextBytes(value);
+                if (isDeleted && version == 2) {
+                    deleteRow(row);
+                } else {
+                    putRow(row, value);
+                }
+            }
+            source.flush();
+        }
+        source.compactAllLevels();
+        List<LiveTable> tables = source.store.getDatabase().listTables();
+        assertThat(tables)
+                .anyMatch(table -> tables.stream()
+                        .anyMatch(other -> !other.equals(table)
+                                && other.level() == table.level()
+                                && other.range().overlaps(table.range())));
+
+        transferAndCheck();
+    }
+
     @Test
     void changesOfOnlyDeletionsAreIngested() {
         deleteRow(0);

@@ -17,6 +17,16 @@ import org.rocksdb.RocksDBException;
 
 /** The table files of a checkpoint that overlap its range. A <i>base</i> is one with no file below it, so all other entries of its keys are later. */
 final class CheckpointLayout {
+    /**
+     * Except in level 0, the earlier versions of a key come first. A compaction can end a file between two versions of a key, and the next
+     * file of that level then has the earlier one, so it counts as below.
+     */
+    private static final Comparator<LiveTable> LOWEST_FIRST = Comparator.comparingInt(LiveTable::level)
+            .thenComparing(table -> table.range().start(), Arrays::compareUnsigned)
+            .thenComparing(table -> table.range().end(), Arrays::compareUnsigned)
+            .reversed()
+            .thenComparingLong(LiveTable::minSequence);
+
     private final KeyRange range;
     private final long minBaseBytes;
     private final List<LiveTable> tables;
@@ -49,7 +59,7 @@ final class CheckpointLayout {
             List<LiveTable> tables = checkpoint.getLiveFilesMetaData().stream()
                     .map(LiveTable::new)
                     .filter(table -> table.range().overlaps(range))
-                    .sorted(Comparator.comparingInt(LiveTable::level).reversed())
+                    .sorted(LOWEST_FIRST)
                     .toList();
             return new CheckpointLayout(
                     range, minBaseBytes, tables, StoreRecord.decode(checkpoint.get(StoreRecord.KEY), directory));
