@@ -13,7 +13,7 @@ The checkpoints of the two transfers were gone, so the cause is inferred from th
 **Fix.** Within a level, a later file counts as below an earlier one. So only the file with the earliest version of the key can be a base.
 `StoreFilesTest.keyWithVersionsInTwoFilesOfOneLevelArrivesWithTheLatest` fails without it, for overwrites and for deletions.
 
-**The same kind elsewhere**, by reading: `BlockScan` opens every file that starts at or before the next key and merges by sequence number, and an incremental backup skips a file by its sequence numbers, not by its level.
+**The same kind elsewhere**, by reading: `BlockScan` opens every file that starts at or before the next key and merges by sequence number. An incremental backup may see an earlier version in a file that it does not skip, but ignores every row of a version that its base has.
 
 **Wrong turns.** 931 further rebuilds and 600 seeded transfers did not reproduce it. A first test of the right cause never made RocksDB cut between two versions, and was taken for a refutation.
 With values of random size, plain RocksDB did so at 32 of 51 file boundaries. The test now asserts that two files of one level overlap.
