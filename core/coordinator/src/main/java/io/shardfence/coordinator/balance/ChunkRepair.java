@@ -25,6 +25,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** Opens the balancer's moves that no difference in load calls for: off a filling disk, and back under a placement rule. */
@@ -102,6 +103,21 @@ public final class ChunkRepair {
                                 ? "; none of its shards has room and reports"
                                 : "")));
         return work.subList(0, Math.min(work.size(), MAX_DESCRIPTION_COUNT));
+    }
+
+    /** Names a server above {@link DiskSpace#SHED_LIMIT} that gives no chunk away although moves may begin. */
+    public Optional<String> explainBlockedShedding() {
+        if (!context.canOpenMoves("") || opener.getFreeSlotCount() <= 0) {
+            return Optional.empty();
+        }
+        // Other limits apply to a server with a planned replica.
+        return listOverfullServers().stream()
+                .filter(server ->
+                        !isShedding(server.getId()) && !loads.getDiskSpace().hasPlannedReplica(server.getId()))
+                .findFirst()
+                .map(server -> "server " + server.getName() + " is over " + Math.round(100 * DiskSpace.SHED_LIMIT)
+                        + "% full, and no shard on other servers can take its chunks and stay at most "
+                        + Math.round(100 * DiskSpace.BALANCE_LIMIT) + "% full");
     }
 
     private boolean isShedding(int server) {

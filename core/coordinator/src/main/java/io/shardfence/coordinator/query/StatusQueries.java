@@ -313,7 +313,7 @@ public record StatusQueries(
                     + " reports, but does not apply its directives");
         }
         return balancerQueries.balancer().isWindowOpen()
-                ? Optional.empty()
+                ? balancerQueries.chunkRepair().explainBlockedShedding()
                 : DailySchedule.describeUnknownTimeZone(
                                 context.state().getSettings().getSchedule())
                         .or(() -> Optional.of("outside the daily windows"));

@@ -115,6 +115,28 @@ class CapacityTest {
     }
 
     @Test
+    void fullServerWithoutARecipientIsTheIdleReasonUntilOneHasRoom() {
+        // The servers of one shard are 94% full. Those of the other are 84.7% full, and one chunk would exceed 85%.
+        CoordinatorCluster cluster =
+                createCluster(Specs.createSpec(6, 100, 100), 200, 1_890, 1_890, 1_890, 1_890, 1_890, 1_890);
+        List<Integer> donors = cluster.getView().getTopology().getShards(0).getReplicasList();
+        List<Integer> recipients = cluster.getView().getTopology().getShards(1).getReplicasList();
+        donors.forEach(server -> cluster.shards.diskBytesByServer.put(server, 1_700 * MIB));
+        cluster.releaseInitialHold();
+        cluster.scheduler.runFor(30_000);
+
+        assertThat(cluster.getChunkCounts()).containsExactly(100, 100);
+        assertThat(cluster.getStatus().getIdleReason())
+                .matches("server node-\\d is over 90% full, and no shard on other servers .* 85% full");
+
+        recipients.forEach(server -> cluster.shards.diskBytesByServer.put(server, 2_100 * MIB));
+        cluster.waitUntilBalanced();
+
+        assertThat(cluster.shards.getStoredBytes(donors.get(0))).isLessThanOrEqualTo(1_530 * MIB);
+        assertThat(cluster.getStatus().getIdleReason()).isEqualTo("the cluster is balanced");
+    }
+
+    @Test
     void jobsThatCannotFitAreRejectedWithTheNumbers() {
         CoordinatorCluster cluster =
                 createCluster(Specs.createSpec(6, 100, 100), 200, 3_000, 3_000, 3_000, 3_000, 3_000, 3_000);
