@@ -5,7 +5,8 @@
  * and a leader may fail after any of them.
  *
  * With `splitsChunks`, a donor holds the inherited receipt of a move that the coordinators have aborted, although they may have
- * lost its commit. They split the chunks, and may then move half of another chunk. The donor may go back to any earlier disk.
+ * lost its commit. They split the chunks repeatedly, and may move half of another chunk after each split.
+ * The donor may go back to any earlier disk.
  *
  * With `hasSoleReplica`, one chunk moves to and from a shard of one replica, which restarts on its current disk or on any earlier one.
  */
@@ -99,40 +100,51 @@ proctype Pair(byte node; byte peer) {
 
 /* ---- The correction beside a split: DirectiveActions and OwnershipRepair ---- */
 
-typedef Donor { bool hasReceipt; bool isSplit; bool hasMovedHalf };
+#define MAX_SPLITS 6
+
+/* `movedHalves` is a bit set of the splits after which a half has moved. */
+typedef Donor { bool hasReceipt; byte splitCount; byte movedHalves };
 Donor donor, oldDisk;
 bool doubtsOwnership;
 bool recipientHasApplied;
-bool mapIsSplit, mapHasMovedHalf;
+byte mapSplitCount, mapMovedHalves;
 
 inline copyDonor(target, source) {
   target.hasReceipt = source.hasReceipt;
-  target.isSplit = source.isSplit;
-  target.hasMovedHalf = source.hasMovedHalf
+  target.splitCount = source.splitCount;
+  target.movedHalves = source.movedHalves
 }
 
 /* Only a recipient that has not applied the commit confirms the abort. */
 inline ApplyDirective(confirmsAbort) {
   printf("STEP ApplyDirective confirmsAbort=%d\n", confirmsAbort);
   donor.hasReceipt = donor.hasReceipt && !confirmsAbort;
-  donor.isSplit = mapIsSplit && !donor.hasReceipt
+  donor.splitCount = (donor.hasReceipt -> donor.splitCount : mapSplitCount)
 }
+
+inline MoveHalf() {
+  printf("STEP MoveHalf\n");
+  mapMovedHalves = mapMovedHalves | BIT(mapSplitCount);
+  donor.movedHalves = donor.movedHalves | BIT(mapSplitCount)
+}
+
+#define mapIsSplit (mapSplitCount > donor.splitCount)
 
 inline ApplyCorrection() {
   printf("STEP ApplyCorrection\n");
   doubtsOwnership = false;
   if
   :: donor.hasReceipt && mapIsSplit && !HAS_RACE(correction_always_splits) &&
-     (!mapHasMovedHalf || HAS_RACE(correction_never_splits)) ->
+     (mapMovedHalves == 0 || HAS_RACE(correction_never_splits)) ->
      markGoal(CorrectionDefersSplit, recipientHasApplied)
   :: else ->
      markGoal(CorrectionDropsReceipt, donor.hasReceipt && mapIsSplit);
      donor.hasReceipt = donor.hasReceipt && !mapIsSplit;
-     donor.isSplit = mapIsSplit;
-     donor.hasMovedHalf = mapHasMovedHalf
+     donor.splitCount = mapSplitCount;
+     donor.movedHalves = mapMovedHalves
   fi;
   check(CutoverIsNotUndone, donor.hasReceipt || !recipientHasApplied);
-  check(OwnershipFollowsMap, donor.hasMovedHalf == mapHasMovedHalf)
+  check(OwnershipFollowsMap, donor.movedHalves == mapMovedHalves)
 }
 
 proctype Splitter() {
@@ -141,10 +153,10 @@ proctype Splitter() {
   :: skip
   fi;
   do
-  :: ACTION(!mapIsSplit, printf("STEP Split\n"); mapIsSplit = true)
+  :: ACTION(mapSplitCount < MAX_SPLITS, printf("STEP Split\n"); mapSplitCount++)
   :: ACTION(!doubtsOwnership, ApplyDirective(false))
   :: ACTION(!doubtsOwnership && !recipientHasApplied, ApplyDirective(true))
-  :: ACTION(!doubtsOwnership && donor.isSplit, printf("STEP MoveHalf\n"); mapHasMovedHalf = true; donor.hasMovedHalf = true)
+  :: ACTION(!doubtsOwnership && donor.splitCount > 0 && donor.splitCount == mapSplitCount, MoveHalf())
   :: ACTION(!doubtsOwnership, printf("STEP CopyDisk\n"); copyDonor(oldDisk, donor))
   :: ACTION(true, printf("STEP TrustOldDisk\n"); copyDonor(donor, oldDisk); doubtsOwnership = true)
   :: ACTION(doubtsOwnership, ApplyCorrection())
