@@ -1,7 +1,7 @@
 # Open problems
 
 The README's [known issues](../README.md#known-issues) are the open bugs that have a test. This page has the other known faults, missed targets and regressions.
-Figures are of 0.5.0, unless they name another version.
+Figures are of 0.7.0 or its development builds, unless they name another version.
 
 ## Open, without a test that is expected to fail
 
@@ -13,8 +13,11 @@ Figures are of 0.5.0, unless they name another version.
 
 | Area | Fault |
 |---|---|
-| Copies | On one-core servers, one run had moves in flight for 182 s at 9 MiB/s, and failed the check of promise 8. A later build passed at 11 MiB/s. |
+| Copies | On one-core servers, one run of 0.5.0 had moves in flight for 182 s at 9 MiB/s, and failed the check of promise 8. A later build passed at 11 MiB/s. |
 | Copies | A slow or rebuilding replica slows or pauses the moves into its shard. An absent one pauses them for 15 s, and needs a rebuild if a job then goes on without it. |
+| Copies | While a recipient [compacts level 0](bugs/level-0-collapse.md), copies to its shards pause, and `status` shows only `copying`. If users' writes keep that compaction running, a shard takes one file every 30 s. By reading, that aborts moves, whose timeout without progress is 10 s. Rebuilds do not pause. |
+| Pacer | Among delays with another cause, it tolerates stalls of up to 35 ms that the job does cause. That rule was tested only against a model. |
+| Reshard | Its cutover blocks the writes of all its chunks until the slowest shard has prepared: 1 to 1.5 s on 48 machines, and in a model 3 s for 10,000 shards. RESP writes fail after 1.8 s. It cannot commit while stops follow each other within 0.6 s. |
 | Repair | A repair that needs chunk moves waits under a hold. An exchange of replicas can run beside a repair. The balancer can pause for 90 s while a server's loss is undecided. |
 | Damage | Damage in a log or a level-0 file costs a rebuild of the whole server. By reading, so does damage in a file that has just become obsolete. |
 | Damage | A node exits on a failed sync, on corruption with fewer than three replicas, and on a second corruption while `damaged/` exists. One shard without an intact peer blocks that server's rebuilds. |
@@ -26,30 +29,29 @@ Figures are of 0.5.0, unless they name another version.
 | RESP | A value that `GETDEL` or `SET GET` returned stays in the shard's write records until that router's next write to the shard. |
 | Commit witnesses | An upgraded shard has none before its first leader. In one run they added 1 to 24% to the median of writes, and 15 to 49% to their p99. |
 | Users | Roles have no key prefixes. Reads and writes of rows are not audited, and the records of `export`, `import` and `snapshot` come from the command. The client's jar is not published. |
-| Monitoring | No metric has the timeouts of Java clients, or the latency of `SCAN` and `RANGE`. `web-page.png` shows the page of 0.6.2. |
-| Backup | No backup runs during a full one. A scheduled backup can be published on a missing base file, until the next verification. An unconfirmed shard stays so until `backup --full`. |
-| Backup | Verifications and merges follow `--server-rate`, but not the latency budget. A schedule repeats the attempts with short pauses for each backup. Completing a backup that failed after its commit checks every file on one server. An export runs on one thread. |
+| Monitoring | No metric has the timeouts of Java clients, or the latency of `SCAN` and `RANGE`. |
+| Backup | No backup runs during a full one. An unconfirmed shard stays so until `backup --full`. |
+| Backup | Verifications and merges follow `--server-rate`, but not the latency budget. An export runs on one thread. |
 | Loads | `import` and `restore DIR` need their command until the end. The pin of a restore whose command was closed stays. Each segment of an import fails its shard's open watches. |
-| Loads | By reading, a replica that lacks a row exactly at the limit of a page could [decide differently](bugs/import-merge-checksum.md#what-stays) between a switch and a merge. |
 | Repair | Above a mean of 12 copysets a server, a repair copies up to 1.5 times the lost replicas. |
 | Upgrades | The first start after 0.6.2 needs up to 32 MiB for a copy of the newest log segment, and its warning understates that. |
-| Volumes | Seen once under overload: reads were `UNAVAILABLE` [just after](decisions/check-0.7-volumes.md#unexplained) `restore --volumes` had exited 0. A power cut a second after a restore that one node missed needs the command again. |
-| Coordinators | A shard without a leader blocks `recover --coordinators` until `recover --lost-nodes`. A server that misses two recoveries must be emptied. Empty coordinators lose settings, outcomes, the audit log and known repositories. |
+| Volumes | Seen once under overload: reads were `UNAVAILABLE` [just after](decisions/check-0.7-volumes.md#unexplained) `restore --volumes` had exited 0. A power cut a second after a restore that one node missed needs the command again. A sole coordinator that is restored with a cluster file which names a later one waits for that one. |
+| Coordinators | A shard without a leader blocks `recover --coordinators` until `recover --lost-nodes`. A server that misses two recoveries must be emptied, as in seed 52,000,268 of `CoordinatorLossRun`. Empty coordinators lose settings, outcomes, the audit log and known repositories. |
 | Coordinators | After a power cut, one broken link between two of three coordinators, or between two servers that share half of the witness shards, keeps the whole cluster from serving. If half of the witness shards are lost for good, no stop is OK. |
-| Upgrades | No test fails if a change lacks its gate. |
+| Upgrades | No test fails if a new change lacks its gate. |
 | Backup | The first backup after an upgrade, a recreation or the loss of all coordinators cannot notice a mount that is missing on every machine. |
-| Scale | The leader's ticks, one step of `status` and each search of the balancer visit all shards. Its TLS handshakes have no limit, and a router has a connection to every server. On 400 machines the leader changed once without a fault, as a rebalance began. |
-| Slow servers | A server that is slow but alive keeps its replicas. On 400 machines one had a part in 40 to 70% of the slowest writes, which took up to 5.7 s. The balancer [selects it again](decisions/stalled-freezes.md) after a move has stalled. |
-| RESP | When 400 routers begin at 60,000 writes a second, 0.8% of a minute's operations fail. The median write then takes 433 ms on one-core servers. |
+| Scale | A search of the balancer, a measurement of the disks and the last step of `status` [visit all shards](decisions/leader-at-scale.md): 5 to 40 ms with 10,000, and up to 110 in cold code. Creating such a cluster takes one turn of 0.3 s. A router has a connection to every server. |
+| Slow servers | A server that is slow but alive keeps its replicas. On 400 one-core machines one had a part in 40 to 70% of the slowest writes, which took up to 5.7 s. |
+| RESP | Clients that send one command at a time get no backpressure while a router connects. On 12 just-started servers whose hosts withheld 20 to 55% of their time, 2.6% of the first 10 s failed. TLS handshakes of the RESP and HTTP ports do not yield. |
 | RESP | On an overloaded machine, a half-closed pipeline of 20,000 writes once had only 1,024 applied. The likely cause is by design: an end of input 50 ms after the last command counts as a client's timeout. At twice the sustainable rate, 12% of the writes there ended `UNKNOWN`. |
-| Prune | Without verification records it reads the kept backup on one server, and with 4,000 shards had not finished after 2 minutes. A schedule does not verify the replaced layers of older kept backups again. |
-| Backup | On 400 busy one-core servers no cut fitted into 200 ms, and `--max-pause 1s` worked. The automatic raise of the pause has not run on separate machines. By reading, a smaller merge can displace the result of `merge --all`, which loses no row. |
-| HTTP | A restore, export or import that is in a call which ignores interrupts can outlast its lease. By reading, a large import can take 500 MiB of the node's heap. |
+| Prune | One server deletes the files, and the job shows no progress while the servers read. A schedule does not verify the replaced layers of older kept backups again. Files of interrupted uploads stay while their layer is needed. |
+| Backup | A cut needs all shards within one pause. With 10,000 shards on one overloaded machine, 7 of 8 default backups got theirs, and up to 2.4% of the RESP writes timed out meanwhile. The eighth exited 75. A notice says that a cut "needed" a pause that it only took over from an earlier backup. By reading, a smaller merge can displace the result of `merge --all`, which loses no row. |
+| HTTP | By reading, a large import can take 500 MiB of the node's heap. |
 | Lost nodes | If donor and recipient both lose a move, its range reads as empty until an operator imports the saved rows. A shard without a survivor cannot be recreated: no backup succeeds, and the remedy is `salvage` into a new cluster. |
-| Lost nodes | A shard of one replica on an old disk gets no correction of its ownership. A correction that also splits chunks drops inherited receipts. A node that was declared lost, but only cut off, serves until it reaches a survivor. |
-| Lost nodes | The operator must know whether a donor's saved rows or the backup are newer. By reading, a shard can [miss the correction](decisions/test-change-review-0.7-boundaries.md#fixes) after `--trust-disks` if two successive leaders fail between their first two entries. |
+| Lost nodes | A node that was declared lost, but only cut off, serves until it reaches a survivor. |
+| Lost nodes | The operator must know whether a donor's saved rows or the backup are newer. `recover --coordinators` waits for replaced coordinators until they are deleted from the cluster file. |
+| Old disks | A shard of one replica on an old disk has lost its later writes without a warning. By reading, its former server on an old disk can serve until it receives the topology, if the present one is down. With every replica and witness of a shard on an old disk, `health` passes while moves hang and some keys fail. |
 | Users | A node that has missed a removal, or is empty, serves that credential the rows that it can reach, and its own routes, until it hears of the change. `POST /v1/restore/volumes` lists no credential files if the snapshots predate the first change of users. |
-| Drain | With 200,000 chunks, under holds and step-downs on an overloaded machine, a drain [moved 4 chunks a second](decisions/check-0.7-exports.md) and failed the black-box check of liveness. The cause is not isolated. |
 | Recovery | A group of three still [waits](../docs/internals/recovery.md) if a second replica crashes within 2 minutes of a silent death, or if one of three machines that each run a coordinator and a server stays off after all stopped. |
 | Store | A long reader pins other ranges too if its changed rows do not fit twice. Opening a rebuilt replica scans metadata on the event loop. An ingestion waits for a compaction. Some aborts are followed by 300 MiB of compaction. At 40,000 table files, each flush and each ingestion of a moved chunk takes [50 to 100 ms](decisions/dense-servers.md). |
 | Splits | A shard visits each of its occupied chunks in one turn. The mean chunk stays between 48 and 96 MiB. The reads that measure the halves go on under a hold. |
@@ -57,7 +59,8 @@ Figures are of 0.5.0, unless they name another version.
 | Placement | Retired shards keep their empty replicas. Shards on the same servers still exchange chunks. |
 | Page | Only the latest 100 to 200 ended jobs are listed. |
 | Code | Three relays, two hedging clients and two histories of leaderships [remain separate](decisions/package-layers.md#what-was-not-unified). `RaftGroup` has about 730 lines. |
-| Manual | It has about 77,000 words, against an aim of 30,000. The reference and most pages on internals are dense, and no newcomer has tried it. |
+| Commands | `status --json` of empty coordinators suggests `--bootstrap` although the servers have a history. `init` does not warn that unequal zones give one server all shards. `recover --trust-disks`, `credentials reload` and a failed schedule repeat a message for each node or replica. |
+| Manual | It has about 35,000 words, against an aim of 30,000. |
 
 ## Missed targets
 
@@ -123,30 +126,28 @@ With 700 MiB of rows, a full backup takes about 40% more CPU time than in 0.6.2,
 - A server's shards, Raft, Java clients and traffic between servers use one thread, and its store one writer.
 - `snapshot` needs a hold for its whole duration. Snapshot files and salvage have no HTTP routes.
 - The upgrade from 0.2.0 reads every row.
-- A drain moves tiny chunks one by one, and nobody takes over the work of a slow recipient.
+- Nobody takes over the work of a slow recipient.
 
 ## Not verified
 
 - The tests of seven faults of 0.3.0 do not build on it, so [their inputs](decisions/faults-of-0.3.md) were given to its processes instead.
 - The model has no exports by followers. The seeded runs never make a fetch leave a busy source; only a unit test does.
 - `TraceConformanceTest` leaves out restore seeds, because the model of moves has no step for a load. No trace is checked against `load.pml`.
-- No test rolls a real cluster back between a backup's preparation and its cut. Restores were not tried with TLS or with faults of S3.
+- No test rolls a real cluster back between a backup's preparation and its cut. Faults of S3 during a restore were tried only against a mock.
 - No test changes the throttle of a job that data directory 5, 6 or 7 began. The test of the peers of added shards covers only the placement without copysets.
 - The simulator takes a restore's loaded rows from the shards' state, not from acknowledgements. It changes no users, its merges have no rows, and its random campaigns lose no node for good.
-- No move of over 3 GiB on one machine, no move with TLS there, no server with 100 GiB, and no `compare-peers` with JSON rows was timed. Serving was timed only with 256-byte rows in memory.
-- No test fails if a read permit ignores a doubt of ownership. The simulator's operator resupplies a job's secrets, which would hide a leader that never fetches them.
-- No test kills the node of an HTTP import's job after its first commit, or fails for a metric without its `# TYPE` line.
+- No server with 100 GiB was timed. Serving was timed only with 256-byte rows in memory, for seconds.
+- The simulator has no fault for a recipient's pause during a compaction of level 0. No test covers runs of chunks in a repair, the interval between the balancer's searches, or a real process's exit after its lease.
 - Grafana has not loaded the dashboard; only its queries ran. The costs of the latency counters and of the client jar's TLS were not measured.
 - The whole of `.ci/run` was not run on 2 cores.
 - No test bounds write p99 for link and disk together. The delivery of `--latency-budget` is tested only against fake shards.
 - The cost of splits to writes and routing was not measured. The backup routes were not tried with credentials, nor the exit code 75 of `backup --output`.
-- The base level's size, followers' delayed applying and the limit on store calls have no tests of their own. `CheckpointsTest` timed out once on a busy machine.
-- [The final check](decisions/final-check-0.6.2.md) lists what it left out. An [independent check](decisions/independent-check-0.5.md) with GiB of rows last ran on f197680d, before 0.5.0.
+- The base level's size, followers' delayed applying and the limit on store calls have no tests of their own. `CheckpointsTest` and `MovedTablesTest` each timed out once on a busy machine.
+- [The final check](decisions/final-check-0.7.0.md) lists what it left out. Its hour on full disks had no wrong answer, but did not pass, and was not repeated after the fixes. A server's memory rose from 712 to 821 MiB in it.
+- 28 of 47 [planted bugs](decisions/planted-bugs-0.7.md) survived the tests that they met, and have tests now. By that rate, other guards of the new code lack a test. The campaign had far fewer than 100,000 seeds.
 - The comparison of builds was measured for 0.6.2 only on `archive`. The window for catching up and the floor of a link's window were not timed alone.
-- The published rates of moves and backups predate the change that charges exports and backups for all their reads.
 - On 400 machines, no chunk had more than 7 MiB, no power cut or schedule ran, and 26 of the 60 million restored rows were not compared. Nothing compared 12 servers with 48.
 - No run of this version on 1,000 machines, on AArch64, under a real cgroup limit, or under systemd with the new unit.
-- No test fails if the `snapshot` command [omits its check](decisions/test-change-review-0.7.md) of the shard's entries.
 - Seen once: the process of a paused server vanished during a [check of RESP](decisions/check-0.7-resp.md).
-- `watch.pml` has one key. The handover of connections to router threads, parallel exports, the correction of ownership after `recover --lost-nodes`, the skipping of table files and the checks of long commands have no model. Formation permits are argued, not model-checked. The model of table files has no change of members.
+- `watch.pml` has one key, and `correction.pml` no rows. The handover of connections to router threads, parallel exports, the skipping of table files and the checks of long commands have no model. Formation permits are argued, not model-checked. The model of table files has no change of members.
 - That a revocation ends with a membership change is argued, not model-checked.
