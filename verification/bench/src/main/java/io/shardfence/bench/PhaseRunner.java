@@ -59,14 +59,20 @@ final class PhaseRunner {
         preparePhase();
         List<BackgroundTask> samplingTasks = new ArrayList<>();
         try {
-            loadTasks.addAll(startLoad(connections));
-            RunClock.sleepFor(phase.leadIn());
+            // Without a lead-in the load starts last, so that its first operations count however long the queries take.
+            if (!phase.leadIn().isZero()) {
+                loadTasks.addAll(startLoad(connections));
+                RunClock.sleepFor(phase.leadIn());
+            }
             RowMeter.Measurement measurement = meter == null ? null : meter.beginPhase(phase, servers);
             if (measurement != null) {
                 samplingTasks.add(BackgroundTask.start("samples", measurement::runSampling));
             }
             ClusterCounters before = ClusterCounters.readCounters(run);
             load.discardLeadIn();
+            if (phase.leadIn().isZero()) {
+                loadTasks.addAll(startLoad(connections));
+            }
             // A hold would pause the removal that a rebuild phase measures.
             hold.setHeld(!phase.balancer() && !phase.rebuild());
             Operator operator = new Operator(
