@@ -1,6 +1,7 @@
 """The operator's phases. Between them a hold keeps the chunks where they are."""
 
 import json
+import signal
 import subprocess
 import time
 import uuid
@@ -18,6 +19,8 @@ REQUEST_TIMEOUT_S = 60
 PLANNING_DELAY_S = 2
 REPAIR_TIMEOUT_S = 5
 ABORTED_PROGRESS = 0.2
+COPIED_PROGRESS = 0.98
+MAX_STOP_GAP_S = 8
 MIN_MOVE_COUNT = 100
 MAX_IDLE_POLL_COUNT = 3
 SCHEDULE_INTERVAL = "1m"
@@ -166,6 +169,8 @@ class Operator:
                 status = self.get_status()
                 if not status["holds"]:
                     idle_poll_count = idle_poll_count + 1 if status["moves_in_flight"] < MIN_MOVE_COUNT else 0
+                if job and self.get_job_progress(job) > COPIED_PROGRESS:
+                    self.pause_stops(job)
                 if job and self.get_job_state(job) == "committed":
                     self.remove_rules()
                     job, idle_poll_count = None, 0
@@ -177,6 +182,21 @@ class Operator:
                 with suppress(RuntimeError):
                     self.send_command(f"/v1/jobs/{job}/abort")
             return result
+
+    def pause_stops(self, job: str) -> None:
+        """Pauses `bench` just after one of its starts, because the time between two stops is too short for the commit of `job`."""
+
+        def is_held() -> bool:
+            return bool(self.send_request("/v1/status?brief=true")["holds"])
+
+        with suppress(TimeoutError):
+            wait_until("a stop is in effect", is_held, 1, 0.01)
+            wait_until("that stop is released", lambda: not is_held(), 1, 0.01)
+            self.machine.send_signal("bench", signal.SIGSTOP)
+            try:
+                wait_until("the reshard has committed", lambda: is_held() or self.get_job_state(job) == "committed", MAX_STOP_GAP_S, 0.1)
+            finally:
+                self.machine.send_signal("bench", signal.SIGCONT)
 
     def run_aborts(self) -> Json:
         self.remove_rules()
