@@ -146,7 +146,7 @@ class Operator:
 
     def get_job_progress(self, job: str) -> float:
         progress = self.send_request(f"/v1/jobs/{job}")["progress"]
-        return float(progress["bytes_done"] / max(1, progress["bytes_total"]))
+        return float(progress["chunks_done"] / max(1, progress["chunks_total"]))
 
     def run_abort(self) -> Json:
         job = self.begin_reshard()
