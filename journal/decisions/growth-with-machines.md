@@ -10,6 +10,8 @@
 | 400 servers of 2 cores | What is the time to safe beside 250 full chunks, under each fault? What do users see of a silent death during a rebalance, and of a power cut that one machine does not survive? Do a backup with default settings, a schedule and a prune succeed across 4,000 shards? Does RESP carry the full load from a cold start? |
 | 1,000 machines | Does the cluster form, keep its leader without a fault, and cut about 10,000 shards? Is the time to safe within 1.5 times that of 400? |
 
+No more than 500 machines were to be had, so the last questions were put to 950 servers on 475 machines of 2 cores, beside 25 for the other roles. **No run of this version had 1,000 machines.**
+
 ## Method
 
 As in [the earlier runs](where-the-time-goes.md#method), which also define the columns: TLS, `init`'s placement, default settings except for a repair timeout of 5 s, and JSON rows of 1 KiB that compress sevenfold.

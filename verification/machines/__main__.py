@@ -129,8 +129,8 @@ def stop_machine(machine: Machine, _: Namespace) -> None:
 
 def collect_results(machine: Machine, options: Namespace) -> None:
     """Packs the results so far into OUTPUT/HOST.tar.xz."""
-    with tarfile.open(options.output / f"{machine.host}.tar.xz", "w:xz", preset=6) as archive:
-        archive.add(machine.results_directory, machine.host)
+    with tarfile.open(options.output / f"{machine.name}.tar.xz", "w:xz", preset=6) as archive:
+        archive.add(machine.results_directory, machine.name)
 
 
 def parse_options() -> Namespace:
@@ -141,7 +141,7 @@ def parse_options() -> Namespace:
     parser.add_argument("--launcher", type=parse_path, default=OWN_LAUNCHER, help="runs the nodes and the commands")
     parser.add_argument("--bench-launcher", type=parse_path, help="runs the load, if --launcher is an older release")
     parser.add_argument("--setup", type=parse_path, default="setup", help="the directory that `prepare` writes")
-    parser.add_argument("--host", help="this machine, as named to `prepare`")
+    parser.add_argument("--host", help="this machine, as named to `prepare`; if it has several servers, the name of one")
     parser.add_argument("--directory", type=parse_path, default="measurement", help="for this machine's results")
     stages = parser.add_subparsers(dest="stage", required=True)
 

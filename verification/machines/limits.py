@@ -19,7 +19,7 @@ def discard_input(connection: socket.socket) -> None:
 
 
 def run_sink(machine: Machine) -> None:
-    with socket.create_server((machine.host, machine.sink_port)) as listener:
+    with socket.create_server((machine.host, machine.sink_port), reuse_port=True) as listener:
         while True:
             threading.Thread(target=discard_input, args=[listener.accept()[0]], daemon=True).start()
 

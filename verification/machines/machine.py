@@ -54,12 +54,13 @@ class Machine:
         self.launcher = launcher
         self.bench_launcher = bench_launcher
         self.setup_directory = setup_directory
-        self.host = host
         self.directory = directory
         self.cluster = ClusterFile(setup_directory / "cluster.yaml")
         self.http = HttpApi(self.cluster)
         self.layout = Layout(**json.loads((setup_directory / LAYOUT_FILE_NAME).read_text()))
-        self.node: Node | None = next((node for node in self.cluster.nodes if node.host == host), None)
+        self.node: Node | None = next((node for node in self.cluster.nodes if host in (node.host, node.name)), None)
+        self.name = host
+        self.host = self.node.host if self.node else host
         self.role = self.find_role()
         self.results_directory = directory / "results"
         self.results_directory.mkdir(parents=True, exist_ok=True)
@@ -69,9 +70,9 @@ class Machine:
     def find_role(self) -> str:
         hosts_by_role = {"operator": [self.layout.operator], "loader": self.layout.loaders, "store": self.layout.stores}
         roles = [role for role, hosts in hosts_by_role.items() if self.host in hosts]
-        roles += [node.role for node in self.cluster.nodes if node.host == self.host]
+        roles += [node.role for node in self.cluster.nodes if self.name in (node.host, node.name)]
         if len(roles) != 1:
-            raise ValueError(f"--host {self.host} must have exactly one role in {self.setup_directory}, but has {roles}")
+            raise ValueError(f"--host {self.name} must have exactly one role in {self.setup_directory}, but has {roles}")
         return roles[0]
 
     def get_environment(self) -> dict[str, str]:
@@ -104,7 +105,7 @@ class Machine:
 
     def start_stage(self, stage: str, *arguments: object) -> None:
         """Runs another stage of this program in the background."""
-        common = ["--launcher", self.launcher, "--setup", self.setup_directory, "--host", self.host]
+        common = ["--launcher", self.launcher, "--setup", self.setup_directory, "--host", self.name]
         command = [sys.executable, "-m", "machines", *common, "--directory", self.directory, stage, *arguments]
         self.start_process(stage, command, cwd=Path(__file__).resolve().parents[1])
 
