@@ -48,3 +48,55 @@ Two of eleven servers had ingested 130 received files into level 0, where the ot
 throttled the users' writes, and went on ingesting. Full chunks had never met frequent stops before.
 
 A power cut of all 12, after which one did not return, ended with every shard serving 10 s after the start, and lost no acknowledged write.
+
+## 12 servers again, commit 66bc9c7f
+
+That commit was d4e8dec2 with the first [gate for ingestions](../bugs/level-0-collapse.md), and the load used the Java client. These were other machines, which lost 20% of their time to other tenants, and some 55%, so the rates cannot be compared.
+The same stops and aborts failed no operation, although three servers still ingested 61 to 116 files into level 0. But a rebalance took 107 s and transferred almost nothing for 38 of them, a reshard took 118 s, and a repair during a rebalance 86 s,
+with one write of 10 s. The gate's fallback was changed for that. **The changed gate has not run on servers that each hold as many chunks as these.** A cold start of RESP there failed 2.6% of the first 10 s of operations. All 11 histories passed.
+
+## 400 servers, commit 5e244e7d
+
+Each server had 2 cores. The cluster had 4,000 shards, and 60 GiB of rows, later 75, in 1,200 chunks of 51 to 64 MiB, so at most 1,200 shards had rows. Twenty machines sent 60,000 writes a second, a quarter of them inserts.
+A reshard took 900 chunks to the first 300 shards, and a rebalance spread them again. The median link carried 126 MiB/s, and each of the repository's six machines 171.
+All 102 histories passed. None of the Java client's 54 million operations failed; its timeout of 20 s outlasted the power cut.
+
+| Phase, at 60,000 writes/s | Time; limit, s | 50% / 90% / all servers finished, s | Computing | Sending | Disk | Stolen | Idle | Write p50 / p99 / max, ms | What it waited for |
+|---|---|---|---|---|---|---|---|---|---|
+| Stopped | | | 10% | 31% | 5% | 3% | 52% | 7 / 42 / 351 | |
+| Rebalance of 50 GiB | 14; 0.7 | 9 / 9 / 13 | 20% | 39% | 4% | 4% | 33% | 9 / 48 / 348 | The pacer, for 68% of the open moves. Of its commits 90% were done after 8.4 s, and all after 12.7. The last server was 78% busy and lost 17%. |
+| Reshard of 51 GiB; of 56 | 11; 0.7 and 10; 0.8 | 8 / 9 / 11 | 20% | 39% | 4% | 4% | 34% | 9 / 100 / 378 and 9 / 48 / 265 | The slowest writes met its commit. |
+| Reshard of 50 GiB, under 6 step-downs | 19; 0.7 | 10 / 11 / 17 | 19% | 39% | 3% | 4% | 34% | 9 / 71 / 518 | The last three servers |
+| Reshard, aborted at a fifth | The abort took 0.04 | | 25% | 42% | 2% | 5% | 25% | 12 / 59 / 364 | |
+| Rebalance of 56 GiB, with a silent death after 3 s | 17 | 8 / 9 / 15 | 18% | 38% | 4% | 3% | 37% | 9 / 78 / 944 | The dead server's 30 replicas were rebuilt 10 s after its death. |
+| Full backup of 62 GiB | 82; 9.2 | 67 / 79 / 82 | 14% | 33% | 4% | 3% | 45% | 8 / 51 / 1,225 | 13 s until the cut, 10 s for two thirds of the rows, and 55 s for the rest, in which the servers' uploads were nearly idle. The repository's busiest machine was 66% busy; the cause was not isolated. |
+| Scheduled backups, every minute | 17 and 32 | | 17% | 35% | 4% | 3% | 41% | 8 / 116 / 1,002 | The second ran beside a verification. No scheduled prune was due in that minute. |
+| Prune of three backups of four | 17 | | 15% | 33% | 4% | 3% | 46% | 8 / 75 / 571 | |
+| Start after a power cut of all, without one server | 12, until every shard served | | 57% | 24% | 1% | 6% | 12% | At most 15,234 | Compiling took 0.6 of a core. |
+| Restore of 64 GiB from four layers, without load | 76; 9.8 | 71 / 72 / 75 | 9% | 8% | 0% | 1% | 81% | | No table was transferred in its first 55 s. |
+
+The backup's default cut succeeded at the third attempt, in 251 ms, after the job had raised its pause to 572 ms. After the restore, a tenth of the preloaded rows was read, and intact.
+
+| Fault, every 3 s | Stops, aborts | Time to safe: p50 / p90 / p99 / max, ms | Target for p99 | Beside 200 moves or more: count, p99 | Within 100 ms of the fault: count, p50, max |
+|---|---|---|---|---|---|
+| None | 277, 16 | 21 / 39 / 91 / 151 | 50 | 196, 77 | |
+| Step-down | 289, 15 | 28 / 67 / 152 / 165 | 50 | 201, 120 | 25, 34, 158 |
+| `kill -9` | 283, 15 | 29 / 62 / 165 / 177 | 100 | 185, 147 | 23, 57, 172 |
+| SIGSTOP | 298, 14 | 31 / 78 / 439 / 783 | 450 | 146, 445 | 23, 381, 455 |
+
+The stops came every 0.31 s, while rebalances and reshards took turns. A copied reshard cannot commit between two such stops, so for the first 75 s they met one whose moves only caught up with writes.
+From then on the sender was paused for each commit, 13 times for 0.6 to 6.5 s, and sent the missed stops at once afterwards. The users' writes had a p99 of 71 ms meanwhile.
+
+**The slowest stop** (783 ms) was sent as the paused sender resumed, just after a reshard's commit and 1.5 s after a change of leader. It was logged after 758 ms; whether the sender or the leader delayed it is unknown.
+The next 13 all began within 37 ms of a SIGSTOP, and the next leader was elected after 331 to 411 ms, which is the failure timeout. The rest took 25 to 65 ms.
+
+**The slowest writes.** Outside the power cut, the slowest (6.2 s) came in the load's first seconds, while 20 new clients connected to 400 servers, on a shard whose replica lost 60% of its time to other tenants.
+The slowest afterwards (1.4 s) went to a chunk of a reshard whose commit met a SIGSTOP of the leader. In most phases one server, either 75% busy or losing 30 to 58% of its time, was a replica for 40 to 80% of the slowest writes.
+
+**Elections without a fault.** The coordinators had none: 119 faults gave 119 new terms. The shards had about one a second. Servers judged their own network slow 49 times, and then handed over their leaderships, and leaders
+resigned 102 times for lack of a quorum. Those were not traced singly.
+
+**RESP from a cold start.** All nodes were restarted, and 47 s later the first load machine began; the last began 12 s after it. None of 1.4 million writes failed. Their p99 was 1.5 s for 15 s, and 219 ms from the 20th second, with a median of 16.
+On the new cluster at the run's start, 24 operations of about 2 million failed, and their latencies were not recorded. Both times each machine first sent one datagram to every server, because an idle tunnel delays its first packet by up to seconds.
+
+The load machines began so late because their `status` took 10 to 20 s each. A slow query is sent to all five coordinators, and the leader computed every copy in turn, which was 68% of its event loop. Since 4ecb5b6d waiting calls share one computation.
