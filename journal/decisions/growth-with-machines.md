@@ -100,3 +100,59 @@ resigned 102 times for lack of a quorum. Those were not traced singly.
 On the new cluster at the run's start, 24 operations of about 2 million failed, and their latencies were not recorded. Both times each machine first sent one datagram to every server, because an idle tunnel delays its first packet by up to seconds.
 
 The load machines began so late because their `status` took 10 to 20 s each. A slow query is sent to all five coordinators, and the leader computed every copy in turn, which was 68% of its event loop. Since 4ecb5b6d waiting calls share one computation.
+
+## 950 servers on 475 machines, commit 642fd743
+
+This is a later commit than that of the 400, because the slow `status` would have grown with the shards. It also has the changed gate, and cheaper changes of the topology and cuts.
+Each machine had 2 cores and two servers. The cluster had 9,500 shards, and 48 GiB of rows, later 58, in 960 chunks, so nine tenths of the shards had no rows and no writes. Fifteen machines sent the same load.
+These machines lost 10 to 14% of their time to other tenants, against 3 to 4% in the run of 400, and one coordinator lost a third. All 32 histories passed, and none of 45 million operations failed. The links were not measured.
+
+| Phase, at 60,000 writes/s | Time, s | 50% / 90% / all servers finished, s | Computing | Sending | Disk | Stolen | Idle | Write p50 / p99 / max, ms | What it waited for |
+|---|---|---|---|---|---|---|---|---|---|
+| Start, until healthy, without load | 34 | | 44% | 16% | 0% | 9% | 31% | | The last server's first answer, for half of that time |
+| Stopped | | | 14% | 27% | 5% | 14% | 40% | 13 / 219 / 923 | |
+| Reshard of 39 GiB | 48 | 13 / 40 / 47 | 20% | 30% | 4% | 10% | 36% | 12 / 163 / 1,914 | 711 of 720 chunks were copied after 20 s. One took until about 38 s, for an unknown reason, and catching up with the writes took the rest. |
+| Rebalance of 39 GiB | 14 | 7 / 9 / 14 | 22% | 32% | 3% | 12% | 31% | 13 / 116 / 822 | Of its commits 90% were done after 8.0 s, and all after 13.8. |
+| Full backup of 50 GiB | 70 | 56 / 65 / 71 | 28% | 30% | 3% | 11% | 27% | 15 / 241 / 1,659 | 23 s until the cut. Eleven servers had not opened the repository after 9 s, and left their uploads to others. |
+
+The default cut across 9,500 shards succeeded at the third attempt, in 1,028 ms, after the job had raised its pause to 1.5 s. **That is the most that it takes by itself,** so this is near the largest cluster of such machines that needs no `--max-pause`.
+
+| Fault, every 3 s | Stops, aborts | Time to safe: p50 / p90 / p99 / max, ms | p99 over that of 400; the target is 1.5 | Beside 200 moves or more: count, p99 | Within 100 ms of the fault: count, p50, max |
+|---|---|---|---|---|---|
+| None | 311, 15 | 36 / 82 / 171 / 190 | 1.9 | 105, 187 | |
+| Step-down | 290, 9 | 44 / 103 / 268 / 403 | 1.8 | 85, 234 | 18, 70, 268 |
+| `kill -9` | 254, 15 | 56 / 146 / 304 / 336 | 1.8 | 62, 304 | 20, 114, 314 |
+| SIGSTOP | 300, 6 | 48 / 126 / 532 / 723 | 1.2 | 51, 538 | 10, 483, 723 |
+
+The users' writes had a median of 13 ms where those of the 400 had 8, which is about the same ratio. So this run cannot tell the cost of size from that of slower machines.
+The sender was often behind its schedule, and then sent its stops back to back, so only a quarter of them met 200 moves.
+
+**The slowest stop** (723 ms) was sent 96 ms before a SIGSTOP of the leader, which had not logged it by then. The next leader was elected after 680 ms, and logged it 32 ms later. The next seven also met a SIGSTOP.
+
+**The slowest write** after the load's start (4.8 s) went to shard 66, which did not move. Two of its three replicas were losing 30 and 59% of their time to other tenants.
+
+**Elections without a fault.** The coordinators had 19 beyond the 124 of the faults.
+
+| Count | Cause |
+|---|---|
+| 1 | During the backup's cut, the leader's round trips rose to 52 ms. It judged its network slow, and handed over. Its machine lost no time, and its event loop was 40 to 60% busy. |
+| 18 | After a fault, a coordinator won the election and lost the leadership again within 4 to 776 ms. In 17 cases it had judged its own network slow: ten were on the machine that lost a third of its time, and seven on another, within 22 s. In the last, the former passed it on after 8 ms. |
+
+The shards had about 20 elections a second. Servers judged their network slow 623 times and normal again 533 times, and a slow one hands over about ten leaderships, which accounts for most. No leader logged the lack of a quorum.
+No machine's two stores ingested more than 15 files into level 0.
+
+## What stands in the way
+
+| Target | Measured | Limit |
+|---|---|---|
+| 500 MiB/s into each recipient, within the latency bound | 130 to 150, at 1.2 to 1.8 times the p99 once the JVMs are warm | The pacer, with a quarter of the cores idle. The link would allow about 650. |
+| 3,000 MiB/s on 400 servers, with a last tenth of 15% | 3,700 within the bound, and 34% | The last tenth is 4 s of the slowest servers, in a job of 13 s. |
+| Three times the rate from 12 servers to 48 | 3.0 to 4.0, but 2.6 for a repair | Half of a repair is the comparison with a second replica. |
+| p99 time to safe of 50, 50, 100 and 450 ms | 91, 152, 165 and 439 | A stop needs commits on shards whose own writes had a p99 of 71 ms. |
+| At most 1.5 times that on 1,000 machines, and no election without a fault | 1.2 to 1.9 on 950 servers, and one such election, beside 18 repeated ones | Slower machines, and a slow coordinator that still campaigns |
+| No failure through RESP on just-started servers | None in one start, and 24 of 2 million in another | |
+| A silent death costs 1 s and no error | 944 ms and none | |
+
+Backups and restores of thousands of small shards are far from their limits: 82 and 76 s, against 9 and 10. Each server had only 0.5 GiB, so these runs show the fixed cost of a shard, and not the rate of a full server.
+
+The runs took 957 core-hours: 106 for 12 and 48 servers, 25 for the second 12, 456 for the 400 and 369 for the 950.

@@ -141,4 +141,4 @@ The first run had an election at the same moment, so blaming the profiler there 
 | A cut needs all 4,000 shards within one pause. | 200 ms never sufficed under load, and 1 s did twice. Since this run a job raises its pause by itself, which has not run on separate machines. |
 | A prune plans on one server. | See the table. |
 
-Not run: chunks of 56 MB (these had 4 to 7 MiB), a power cut, scheduled backups, a death during a rebalance, 48 servers against 12, and 1,000 machines.
+Not run: chunks of 56 MB (these had 4 to 7 MiB), a power cut, scheduled backups, a death during a rebalance, 48 servers against 12, and 1,000 machines. [Later runs](growth-with-machines.md) had most of those.
