@@ -70,7 +70,7 @@ All 102 histories passed. None of the Java client's 54 million operations failed
 | Reshard, aborted at a fifth | The abort took 0.04 | | 25% | 42% | 2% | 5% | 25% | 12 / 59 / 364 | |
 | Rebalance of 56 GiB, with a silent death after 3 s | 17 | 8 / 9 / 15 | 18% | 38% | 4% | 3% | 37% | 9 / 78 / 944 | The dead server's 30 replicas were rebuilt 10 s after its death. |
 | Full backup of 62 GiB | 82; 9.2 | 67 / 79 / 82 | 14% | 33% | 4% | 3% | 45% | 8 / 51 / 1,225 | 13 s until the cut, 10 s for two thirds of the rows, and 55 s for the rest, in which the servers' uploads were nearly idle. The repository's busiest machine was 66% busy; the cause was not isolated. |
-| Scheduled backups, every minute | 17 and 32 | | 17% | 35% | 4% | 3% | 41% | 8 / 116 / 1,002 | The second ran beside a verification. No scheduled prune was due in that minute. |
+| Scheduled backups, every minute | 17 and 32 | | 17% | 35% | 4% | 3% | 41% | 8 / 116 / 1,002 | The second ran beside a verification. No scheduled prune ran in that minute. |
 | Prune of three backups of four | 17 | | 15% | 33% | 4% | 3% | 46% | 8 / 75 / 571 | |
 | Start after a power cut of all, without one server | 12, until every shard served | | 57% | 24% | 1% | 6% | 12% | At most 15,234 | Compiling took 0.6 of a core. |
 | Restore of 64 GiB from four layers, without load | 76; 9.8 | 71 / 72 / 75 | 9% | 8% | 0% | 1% | 81% | | No table was transferred in its first 55 s. |
@@ -125,7 +125,7 @@ The default cut across 9,500 shards succeeded at the third attempt, in 1,028 ms,
 | SIGSTOP | 300, 6 | 48 / 126 / 532 / 723 | 1.2 | 51, 538 | 10, 483, 723 |
 
 The users' writes had a median of 13 ms where those of the 400 had 8, which is about the same ratio. So this run cannot tell the cost of size from that of slower machines.
-The sender was often behind its schedule, and then sent its stops back to back, so only a quarter of them met 200 moves.
+The sender was paused for the reshards' commits here too. It was often behind its schedule, and then sent its stops back to back, so only a quarter of them met 200 moves.
 
 **The slowest stop** (723 ms) was sent 96 ms before a SIGSTOP of the leader, which had not logged it by then. The next leader was elected after 680 ms, and logged it 32 ms later. The next seven also met a SIGSTOP.
 
@@ -136,7 +136,7 @@ The sender was often behind its schedule, and then sent its stops back to back, 
 | Count | Cause |
 |---|---|
 | 1 | During the backup's cut, the leader's round trips rose to 52 ms. It judged its network slow, and handed over. Its machine lost no time, and its event loop was 40 to 60% busy. |
-| 18 | After a fault, a coordinator won the election and lost the leadership again within 4 to 776 ms. In 17 cases it had judged its own network slow: ten were on the machine that lost a third of its time, and seven on another, within 22 s. In the last, the former passed it on after 8 ms. |
+| 18 | After a fault, the election was won by a coordinator that had judged its own network slow, and another led within 0.8 s. Ten were on the machine that lost a third of its time, and eight on another, within 22 s. |
 
 The shards had about 20 elections a second. Servers judged their network slow 623 times and normal again 533 times, and a slow one hands over about ten leaderships, which accounts for most. No leader logged the lack of a quorum.
 No machine's two stores ingested more than 15 files into level 0.
@@ -145,7 +145,7 @@ No machine's two stores ingested more than 15 files into level 0.
 
 | Target | Measured | Limit |
 |---|---|---|
-| 500 MiB/s into each recipient, within the latency bound | 130 to 150, at 1.2 to 1.8 times the p99 once the JVMs are warm | The pacer, with a quarter of the cores idle. The link would allow about 650. |
+| 500 MiB/s into each recipient, within the latency bound | 130 to 150, at 1.7 to 1.8 times the p99 once the JVMs are warm | The pacer, with a quarter of the cores idle. The link would allow about 650. |
 | 3,000 MiB/s on 400 servers, with a last tenth of 15% | 3,700 within the bound, and 34% | The last tenth is 4 s of the slowest servers, in a job of 13 s. |
 | Three times the rate from 12 servers to 48 | 3.0 to 4.0, but 2.6 for a repair | Half of a repair is the comparison with a second replica. |
 | p99 time to safe of 50, 50, 100 and 450 ms | 91, 152, 165 and 439 | A stop needs commits on shards whose own writes had a p99 of 71 ms. |
