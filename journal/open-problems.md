@@ -41,7 +41,8 @@ Figures are of 0.7.0 or its development builds, unless they name another version
 | Upgrades | No test fails if a new change lacks its gate. |
 | Backup | The first backup after an upgrade, a recreation or the loss of all coordinators cannot notice a mount that is missing on every machine. |
 | Scale | A search of the balancer, a measurement of the disks and the last step of `status` [visit all shards](decisions/leader-at-scale.md): 5 to 40 ms with 10,000, and up to 110 in cold code. Creating such a cluster takes one turn of 0.3 s. A router has a connection to every server. |
-| Slow servers | A server that is slow but alive keeps its replicas. On 400 one-core machines one had a part in 40 to 70% of the slowest writes, which took up to 5.7 s. |
+| Slow servers | A server that is slow but alive keeps its replicas. On 400 one-core machines one had a part in 40 to 70% of the slowest writes, which took up to 5.7 s. On noisy machines servers judge themselves slow and normal in turn, which caused 20 shard elections a second among 950. A coordinator that judges itself slow still wins elections, and then hands over. |
+| Unexplained | With 4,000 shards a restore transferred nothing in its first 55 of 76 s, and a full backup spent 55 of 82 s on its last third. The slowest stop there took 783 ms. On 950 servers one chunk of a reshard took 18 s longer than the others. On 12 noisy servers one write took 10 s during a repair. |
 | RESP | Clients that send one command at a time get no backpressure while a router connects. On 12 just-started servers whose hosts withheld 20 to 55% of their time, 2.6% of the first 10 s failed. TLS handshakes of the RESP and HTTP ports do not yield. |
 | RESP | On an overloaded machine, a half-closed pipeline of 20,000 writes once had only 1,024 applied. The likely cause is by design: an end of input 50 ms after the last command counts as a client's timeout. At twice the sustainable rate, 12% of the writes there ended `UNKNOWN`. |
 | Prune | One server deletes the files, and the job shows no progress while the servers read. A schedule does not verify the replaced layers of older kept backups again. Files of interrupted uploads stay while their layer is needed. |
@@ -64,23 +65,28 @@ Figures are of 0.7.0 or its development builds, unless they name another version
 
 ## Missed targets
 
-[Transfers](measurements/releases.md#transfers-of-050) and [benchmarks](../docs/performance.md) have the figures, and [slow-pairs.md](decisions/slow-pairs.md) the bottlenecks.
+[Performance](../docs/performance.md) has the method, and [the earlier releases](measurements/releases.md#transfers-of-050) their figures.
 
 These are of 0.7.0:
 
 | Target | State | What stands in the way |
 |---|---|---|
-| Chunk moves: 1,200 MiB/s, 15 CPU-s/GiB, and 5 ms more at p99 | 451 to 525, 33 to 44, and 17 to 30 ms more | The shared disk allows 570 to 680 MiB/s. [Exports](decisions/move-cost.md) take 16 CPU-s/GiB, and [two peaks](decisions/move-latency.md) of latency remain in a process's first move. |
-| Repair: 1,500 MiB/s and 6 CPU-s/GiB | 705 and 9.2, by the slope of single runs | On a shared disk [the pacer's queue depth stays at 1](decisions/block-scans.md). The comparison's scans have since fallen from 9.4 to about 5.6 CPU-s/GiB, which made a repair no faster. |
-| 400 one-core servers: 3,000 MiB/s, with a tail of 15% | 470, and 36% | [The users' packets take 57% of each core](decisions/where-the-time-goes.md#what-stands-in-the-way) |
-| p99 time to safe there: 50, 50, 100 and 450 ms | 163, 315, 320 and 577, of about 110 commands each | A stop needs commits on busy shards, whose write p99 was 240 ms. |
+| Chunk moves: 1,200 MiB/s, 15 CPU-s/GiB, and 5 ms more at p99 | 498, 35, and 39 ms more, in one run of 4,000 MiB | [The shared disk](decisions/move-bottlenecks.md) is 90% busy, half of it with the logs, which leaves about 550 MiB/s. Exports take 16 CPU-s/GiB. Log commits, the linking of cold code and garbage collection each delay 1% of the writes. |
+| Repair: 1,500 MiB/s and 6 CPU-s/GiB | 385 and 12, in that run | The same disk leaves about 500 MiB/s. The comparison's scans take 5.6 CPU-s/GiB. |
+| Twice the best peer's moves | 4.2 times Kvrocks with JSON rows, but 1.9 times with random rows, where Cassandra was faster than Kvrocks | The same disk |
+| 500 MiB/s into each of 12 servers | 130 to 150, at 1.7 times the p99 | [The pacer](decisions/growth-with-machines.md), with a quarter of the cores idle |
+| Three times the repair from 12 to 48 servers | 2.6 | Half of a repair is the comparison. |
+| 400 servers: a tail of 15% | 34% | 4 s of the slowest servers, in a job of 13 s |
+| p99 time to safe there: 50, 50 and 100 ms | 91, 152 and 165 | A stop needs commits on shards whose write p99 was 71 ms. |
+| 1,000 machines: 1.5 times that, and no election without a fault | 1.8 to 1.9 times, and one election, with 950 servers on 475 machines | Other tenants took 14% of those machines' time, against 4%. |
+| No failure through RESP from a cold start | None in one start, and 24 of 2 million in another | Not traced |
 | Tiny chunks within the latency bound | 37,600 a second, but at a p99 of 16 to 21 ms against 6 to 10 | Not traced |
-| Full backup: 800 MiB/s and 6 CPU-s/GiB | 193 and 26, at 700 MiB | [Two scans](decisions/upload-cost.md) alone take more than 6. |
-| Restore: 1,000 MiB/s and 10 CPU-s/GiB; import: 400 and 40 | 534 and 31; 183 and 79 | [Building the files](decisions/loads.md#results). Half of the import's command is the parsing of JSON, and a third compression. |
+| Full backup: 800 MiB/s and 6 CPU-s/GiB | 282 and 18, by the slope of single runs | [Two scans and the compression](decisions/upload-cost.md) take 12, and each shard reads one page at a time. |
+| Restore: 10 CPU-s/GiB; import: 400 MiB/s and 40 | 15; 274 to 435 and 26 to 45, by slopes | [Building the files](decisions/loads.md#results) takes 11. An import sorts before it loads. |
 | Time to safe on `archive`: 10 ms, and 20 under `kill -9` | 33 and 51, in one traced run | A stop without any drain [would take 22](decisions/drain-trace.md). |
-| Thousands a second: 1,400 `GET`s, 370 `SET`s, 250 replicated `SET`s | 872, 114 and 101, in single runs of seconds | [One logic thread and one writer](decisions/router-threads.md#what-stands-in-the-way) |
+| Thousands a second: 1,400 `GET`s, 370 `SET`s, 250 replicated `SET`s | 1,176, 211 and 128, in runs of 8 s | [One logic thread and one writer](decisions/router-threads.md#what-stands-in-the-way) |
 
-These are of 0.5.0:
+These are of 0.5.0, and [slow-pairs.md](decisions/slow-pairs.md) has their bottlenecks:
 
 | Target | State |
 |---|---|
@@ -146,7 +152,7 @@ With 700 MiB of rows, a full backup takes about 40% more CPU time than in 0.6.2,
 - [The final check](decisions/final-check-0.7.0.md) lists what it left out. Its hour on full disks had no wrong answer, but did not pass, and was not repeated after the fixes. A server's memory rose from 712 to 821 MiB in it.
 - 28 of 47 [planted bugs](decisions/planted-bugs-0.7.md) survived the tests that they met, and have tests now. By that rate, other guards of the new code lack a test. The campaign had far fewer than 100,000 seeds.
 - The comparison of builds was measured for 0.6.2 only on `archive`. The window for catching up and the floor of a link's window were not timed alone.
-- On 400 machines, no chunk had more than 7 MiB, no power cut or schedule ran, and 26 of the 60 million restored rows were not compared. Nothing compared 12 servers with 48.
+- On 400 and 950 servers, 70% and 90% of the shards had no rows, and only 5 to 10% of the restored rows were read back. Those runs preceded the last fixes.
 - No run of this version on 1,000 machines, on AArch64, under a real cgroup limit, or under systemd with the new unit.
 - Seen once: the process of a paused server vanished during a [check of RESP](decisions/check-0.7-resp.md).
 - `watch.pml` has one key, and `correction.pml` no rows. The handover of connections to router threads, parallel exports, the skipping of table files and the checks of long commands have no model. Formation permits are argued, not model-checked. The model of table files has no change of members.
