@@ -14,7 +14,7 @@ The checker reported each of 20 errors that were planted in a record. The cluste
 | With every replica and witness on an old disk beside current coordinators, `health` passes while moves hang and some keys fail | 51359e64: the manual has the remedy. `health` is unchanged. |
 | A backup's default pause could exceed the time that a RESP request waits | The default is now at most 1.5 s |
 
-All runs below were made before d5032e52. The hour was not repeated after it.
+All runs were made before d5032e52, except [the rebuilds after it](#rebuilds-after-the-fix). The hour was not repeated.
 
 ## The promises
 
@@ -54,9 +54,35 @@ The repository kept about 12 job markers of 36 bytes, and the files of interrupt
 **The checker failed this run**, and a second of 18 minutes on c21e7785 (827,386 operations, no wrong answer):
 
 - Each had one outvoted replica: the first finding above.
-- Neither ended as balanced. One server was over 90% full and shed no chunk; in the first run all others were at 84% or more. So the last restore and scrub were skipped.
+- Neither ended as balanced. One server was over 90% full and shed no chunk; in the first run all others were at 84% or more. So the last restore and scrub were skipped. [See below](#why-the-full-servers-shed-nothing).
 - In the first, a server repaired damage that the recorder had caused by not syncing its copy of an old disk. One more report was an error of the checker.
 - In the second, a `start` had no answer for over 30 s, while the recorder took 113 s to bring back two of the three coordinators.
+
+## Rebuilds after the fix
+
+Three clusters ran side by side on 8d059ef5 for about 14 minutes, with one fault at a time, only on servers. They had the same clients, a bulk writer, small reshards and a backup every 30 s. Rows had 16,000 bytes.
+
+| Cluster | Replica size, MB | Empty or old disks | Rebuilds | Outvoted replicas | Checker |
+|---|---|---|---|---|---|
+| 5 shards, stops | 81 to 96 | 40 | 120 | 0 | Passed, with the last restore and scrub |
+| 5 shards, stops, kills, a new coordinator term every 3 s | 114 to 136 | 27 | 81 | 0 | Passed, with the last restore and scrub |
+| 10 shards, kills, disks of 1.25 GiB that ended 69 to 86% full | 81 to 104 | 18 | 108 | 0 | **Failed**: not balanced 60 s after the last fault |
+
+None of 3.6 million operations got a wrong answer. The rebuilds did use store files: in each cluster, rebuilt servers held table files with another store's database identity.
+A replica travels as rows if it has at most 64 MiB and at most 1/256 of the disk. So a fourth cluster with replicas of 51 MB on a large disk was ended after a minute, and is not counted.
+
+**No outvoted replica in 309 rebuilds is weak evidence.** At the rate of 2 in 180, three would be expected. But 931 rebuilds without the fix had none either, and these workloads did not run without it. `StoreFilesTest` remains the proof of the fix.
+
+**The failed run** was given 60 s to heal, where the recorder's default is 180 s, and was not repeated. Every replica was healthy, but no chunk move committed in that minute under load, and six were in flight at its end.
+Nine committed within 3 s after the load ended. Earlier, `status` had often named the latency budget of 5 ms as the limit, and the three clusters shared 12 cores of an overloaded machine. That is the likely cause, but it was not shown. The run's last restore and scrub were skipped.
+
+## Why the full servers shed nothing
+
+A server over 90% gives a chunk only to a shard that has no replica on it, and whose replicas all stay at or below 85% with that chunk. Among five servers, that needs three of the other four to have room.
+With all of them at 84% or more, a recipient is unlikely, so keeping the chunks is the documented behavior. This is inferred from `ChunkRepair` and a test: the two runs' disk reports were not kept.
+
+`pending_chunk_work` did name the server, but `idle_reason` was null. Since d37377b8 it says that the server is over 90% full and that no shard on other servers can take its chunks and stay at most 85% full.
+`CapacityTest.fullServerWithoutARecipientIsTheIdleReasonUntilOneHasRoom` fails without that. It also shows that the server sheds as soon as the others have room. The limits are unchanged.
 
 ## Upgrades
 
