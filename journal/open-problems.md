@@ -23,7 +23,7 @@ Figures are of 0.7.0 or its development builds, unless they name another version
 | Damage | A node exits on a failed sync, on corruption with fewer than three replicas, and on a second corruption while `damaged/` exists. One shard without an intact peer blocks that server's rebuilds. |
 | Damage | A shard with no undamaged replica can be salvaged, but is not repaired in place. |
 | Rows | A row that is missing or outdated on one replica is read so from that replica by `GET` and `snapshot`, until a scrub, move or backup compares it. Rows of 0.6.2 and earlier have no checksum until they are overwritten. |
-| Rows | The comparison of a new replica leaves out staged copies, delete records and metadata. A voter that is rebuilt in place discards its rows before any comparison. A disputed range stays blocked while a voter is down. |
+| Rows | The comparison of a new replica leaves out staged copies, delete records and metadata. A voter that is rebuilt in place discards its rows before any comparison, so in the model two such rebuilds in a row spread a row that one replica lacks. A disputed range stays blocked while a voter is down. |
 | RESP | A half-close behind a fast backlog [once undid](bugs/half-close-proofs.md) a later write in 2 of 24 trials. One cause is fixed, but 180 later trials did not show the loss even without that fix. Pipelined writers of shared keys reach 0.2 to 0.33 of the throughput of private keys; [by reasoning](decisions/router-threads.md#shared-keys), the proofs allow 0.4 to 0.6. |
 | RESP | Hundreds of clients that each stall after 3 MiB block a router's large values for over a minute. `MGET` replies that together exceed the memory for connections end one after another. One connection's `RANGE`, `SCAN` and `DBSIZE` run one at a time. |
 | RESP | A value that `GETDEL` or `SET GET` returned stays in the shard's write records until that router's next write to the shard. |
@@ -58,6 +58,7 @@ Figures are of 0.7.0 or its development builds, unless they name another version
 | Splits | A shard visits each of its occupied chunks in one turn. The mean chunk stays between 48 and 96 MiB. The reads that measure the halves go on under a hold. |
 | Backup | One write took 400 ms during `backup --output` at 400 shards; the cause is unknown. |
 | Placement | Retired shards keep their empty replicas. Shards on the same servers still exchange chunks. |
+| Placement | By reading, a full server with 16 or more shards that rules pin can keep other full servers from shedding chunks. In one run on an overloaded machine, no move committed for 60 s until the load ended. |
 | Page | Only the latest 100 to 200 ended jobs are listed. |
 | Code | Three relays, two hedging clients and two histories of leaderships [remain separate](decisions/package-layers.md#what-was-not-unified). `RaftGroup` has about 730 lines. |
 | Commands | `status --json` of empty coordinators suggests `--bootstrap` although the servers have a history. `init` does not warn that unequal zones give one server all shards. `recover --trust-disks`, `credentials reload` and a failed schedule repeat a message for each node or replica. |
@@ -150,7 +151,7 @@ With 700 MiB of rows, a full backup takes about 40% more CPU time than in 0.6.2,
 - The cost of splits to writes and routing was not measured. The backup routes were not tried with credentials, nor the exit code 75 of `backup --output`.
 - The base level's size, followers' delayed applying and the limit on store calls have no tests of their own. `CheckpointsTest` and `MovedTablesTest` each timed out once on a busy machine.
 - [The final check](decisions/final-check-0.7.0.md) lists what it left out. Its hour on full disks had no wrong answer, but did not pass, and was not repeated after the fixes. A server's memory rose from 712 to 821 MiB in it.
-- 28 of 47 [planted bugs](decisions/planted-bugs-0.7.md) survived the tests that they met, and have tests now. By that rate, other guards of the new code lack a test. The campaign had far fewer than 100,000 seeds.
+- 28 of 47 [planted bugs](decisions/planted-bugs-0.7.md) survived the tests that they met, and have tests now. By that rate, other guards of the new code lack a test. The campaign had 27,000 seeds, against an aim of 100,000.
 - The comparison of builds was measured for 0.6.2 only on `archive`. The window for catching up and the floor of a link's window were not timed alone.
 - On 400 and 950 servers, 70% and 90% of the shards had no rows, and only 5 to 10% of the restored rows were read back. Those runs preceded the last fixes.
 - No run of this version on 1,000 machines, on AArch64, under a real cgroup limit, or under systemd with the new unit.
