@@ -45,7 +45,7 @@ In one of those runs its `state-export` threads used 20 s during the moves, agai
 ## Slower stops beside 400 server processes
 
 `scripts/measure-large-start` gave stops of 0.2 to 1.0 s on a5406dcd, and of 0.6 to 2.2 s on 1440db5e, on another machine of the same type.
-[The benchmarks](../../docs/performance.md#a-start-of-400-server-processes) have the later runs. The earlier ones, without the verification of nodes, volume markers and the cluster version:
+[The benchmarks](../measurements/releases.md#a-start-of-400-server-processes) have the later runs. The earlier ones, without the verification of nodes, volume markers and the cluster version:
 
 | a5406dcd | s |
 |---|---|

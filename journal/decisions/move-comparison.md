@@ -1,7 +1,7 @@
 # One scenario for every store
 
 **Problem.** [The first comparison](peer-comparison.md) used drivers outside the repository. Each store had its own scenario, and no peer's rows were checked.
-`scripts/compare-peers` gives every store the same rows, load and replica count, and verifies every row. [Benchmarks](../../docs/performance.md#moves-compared-with-other-stores) has the method.
+`scripts/compare-peers` gives every store the same rows, load and replica count, and verifies every row. [Benchmarks](../measurements/releases.md#other-stores-beside-050) has the method.
 
 ## The first runs
 
@@ -44,6 +44,6 @@ unsynced Kvrocks and Valkey 88 MiB/s each, synced Kvrocks 75, synced Valkey 7 to
 
 ## Three runs of each peer
 
-The same kind of machine, running nothing else, with the stores in turn. [Benchmarks](../../docs/performance.md#moves-compared-with-other-stores) has the rates and latencies. No run found a wrong row.
+The same kind of machine, running nothing else, with the stores in turn. [Benchmarks](../measurements/releases.md#other-stores-beside-050) has the rates and latencies. No run found a wrong row.
 Each run had a timeout, which the third run of unsynced Kvrocks (100 s) and all three of Cassandra with 1 GiB (150 s) exceeded; in which step was not recorded.
 The host withheld 220 to 350 CPU-seconds from each round of Kvrocks and Cassandra, and under 3 from the others. MongoDB 8.3 was left out, because conda-forge has only a debug build.

@@ -1,4 +1,4 @@
-# Figures of releases 0.2.0 to 0.6.2
+# Figures of earlier releases and builds
 
 [Performance](../../docs/performance.md) has the method, and the present figures.
 
@@ -106,7 +106,7 @@ During the three backups with moves, the coordinator's leader also changed about
 
 Development builds of 0.5.0 ran the [`dense` workloads](../../verification/bench/README.md#full-chunks) on virtual machines with TLS, default settings and incompressible rows. Each figure is one run, and every run passed its checks.
 The machines lose processor time to their neighbours, so the p99 when stopped differs between runs. [The journal](../decisions/slow-pairs.md) has the bottlenecks.
-The present version has [slower writes](../../docs/performance.md#one-build-against-another), and was not measured on these machines.
+The present version has [slower writes](#one-build-against-another), and was not measured on these machines.
 
 | 12 servers of 4 cores, 6,000 writes/s | MiB/s into each recipient | Target | Write p99 in ms: stopped | Moving |
 |---|---|---|---|---|
@@ -189,3 +189,182 @@ The journal has [runs of 0.5.0](releases.md#placement-and-repair) on random clus
 ## The simulation campaign of 0.6.2
 
 Seeds 4,000,001 to 4,100,000 ran with the simulated code of version 0.6.2, liveness included, and every probe was hit. All pass but 4,058,001, in which the liveness phase [waits for a removed node](../decisions/final-check-0.6.2.md#the-failures). One seed of an earlier campaign [exceeded the limit on wrong disks](../bugs/consensus-9.md).
+
+## Earlier builds of 0.7.0
+
+These were the manual's figures before the last runs of 0.7.0, with their methods. They ran on a 32-core AMD EPYC virtual machine with one disk, which ran nothing else.
+
+### `archive` at b3a79884
+
+```sh
+scripts/compare-builds                                            # this checkout, about five minutes
+scripts/compare-builds ./shardfence ../old/shardfence --rounds 3  # any builds from 0.2.0 on, in turn
+```
+
+| `--part` | Runs |
+|---|---|
+| `archive` | 400 shards of three replicas on 16 servers, 1.8 million tiny chunks and 60,000 Zipf writes a second, in phases of 4 to 15 s. The peak is a closed loop with 4,096 operations pending. |
+| `reads` | `redis-benchmark -t get -c 64 -P 16` on one unreplicated server with 2 GiB of 1 KiB rows |
+| `moves` | The scenario of the next section |
+
+0.7.0 (b3a79884) took turns with 0.6.2, and every run passed its promise checks. Its write p99 when stopped is 4 ms higher. That build moved one chunk in each move. With up to eight, six servers under 5,000 writes a second move [37,400 to 39,600 tiny chunks a second](../decisions/small-moves.md#version-070-a-move-covers-a-run-of-chunks) instead of 5,300 to 6,200.
+The other ranges overlap. [The journal](../decisions/cost-of-explicit-history.md) has the details, and the figures of [earlier releases](releases.md).
+
+| `archive` | 0.6.2 | 0.7.0 |
+|---|---|---|
+| Peak writes a second, thousands | 131; 181; 211 | 160; 184; 165 |
+| Moves a second without load | 7,189; 8,321; 8,838 | 6,478; 7,122; 6,333 |
+| Moves a second under load | 4,877; 5,029; 5,505 | 3,751; 4,244; 3,158 |
+| Write p50 meanwhile, ms | 14.0; 8.7; 7.2 | 14.1; 7.1; 10.5 |
+| Write p99 meanwhile, ms | 66; 47; 38 | 66; 44; 56 |
+| Write p50 when stopped, ms | 8.1; 5.7; 4.4 | 6.6; 4.8; 5.6 |
+| Write p99 when stopped, ms | 24.0; 17.8; 23.9 | 28.8; 27.4; 28.0 |
+| Time to safe p50, ms | 27; 24; 21 | 23; 23; 22 |
+| The same under `kill -9`, ms | 42; 46; 25 | 55; 48; 38 |
+
+The journal has the profiles of [writes](../decisions/peak-writes.md) and [reads](../decisions/point-reads.md), and [the rate of tiny chunks against write latency](../decisions/small-moves.md).
+
+### Serving, in single runs
+
+```sh
+scripts/measure-serving                                       # Shardfence, Valkey and Kvrocks with one and three replicas, about 30 minutes
+scripts/measure-serving shardfence:3 --cases set --explain    # also the latency and the busy threads
+scripts/measure-serving shardfence:1 --tls --value-bytes 4096
+```
+
+Each server has 8 cores. 64 RESP connections use a million rows of 256 incompressible bytes, with uniform keys, and a pipeline has 16 commands. Every write is synced before its reply, and with three replicas it waits for another one.
+The generator checks the bytes of every value, and that it is no older than its key's last acknowledged write.
+
+Each cell is **one run of 3 to 6 s,** in thousands a second, and every answer was right. The stores with one replica ran two at a time, on separate cores and one disk.
+On another machine of the same type, Shardfence reached 1,005 pipelined `GET`s and 169 `SET`s.
+
+| | Shardfence | With TLS | Valkey 9.1 | Kvrocks 2.14 |
+|---|---|---|---|---|
+| One replica: `GET`, pipelined | 872 | 664 | 566 | 491 |
+| `GET`, one at a time | 147 | 110 | 62 | 187 |
+| `SET`, pipelined | 114 | 109 | 146 | 7 |
+| `SET`, one at a time | 24 | 25 | 23 | 7 |
+| Three replicas: `SET`, pipelined | 101 | | 110 | 8 |
+| `GET`, pipelined | 165 | | 550 | 596 |
+| `SET` p50 and p99 at 5,000 a second, ms | 1.4, 4.9 | | 2.5, 3.0 | 4.4, 7.7 |
+
+Only Shardfence confirms its leadership for reads. With three replicas, two thirds of its reads go to another server, and so pass through both servers' logic threads. Valkey ran without I/O threads.
+[The journal](../decisions/router-threads.md#what-stands-in-the-way) says what limits the rates.
+
+A server that has 8 cores to itself reads about a fifth faster, and writes about a tenth faster, with `SHARDFENCE_NODE_OPTS='-XX:FreqInlineSize=325 -XX:MaxInlineLevel=15 -XX:InlineSmallCode=2500'`. On few or shared cores the compiler then takes too much time.
+`-Dshardfence.resp.threadCount=N` sets the number of [router threads](../../docs/internals/architecture.md#threads-and-storage), where 0 leaves the connections on the logic thread.
+
+### Jobs at 1287c455
+
+```sh
+scripts/measure-jobs                                  # this checkout, with 4,000 MiB of rows
+scripts/measure-jobs --rows-mib 800 4000 --tls        # also the slope between two sizes, which leaves out fixed costs
+scripts/measure-jobs ../old/shardfence --jobs move    # any build from 0.6.2 on; 0.6.2 needs --no-verify-new
+scripts/measure-jobs --jobs move --explain move       # also where the time of that row went
+scripts/measure-jobs --jobs abort                     # a reshard of at least 2 GiB, and write latency after the OK of its abort
+scripts/measure-jobs --loaded-cache /var/tmp/loaded   # later runs restart a copy of the loaded cluster, and so begin with cold code
+```
+
+It imports JSON payments of about 450 bytes, which the store compresses four times, into three of six servers, and overwrites an eighth of them. It then measures a full backup, its verification, backups after changes
+of 0.1% and 2% of the rows, the move of half of the chunks, the repair of a killed server, and a restore into a new cluster. Meanwhile a client writes 900 rows a second, each timed from the instant at which it was due.
+It compares every row of both clusters with the expected one, and exits 1 for a wrong row or a failed write.
+
+Bytes are those of keys and values, counted once: the moved or lost ones for a move or a repair, and all of them otherwise. CPU time and disk bytes are those of all nodes, until the compactions after the job have ended.
+The CPU time of the client's writes is subtracted. `cli/GiB` is the command's own, and `log/B` what the Raft logs write.
+`--explain` prints the rate that the disk would allow, when half and nine tenths of the moves had committed, the CPU time and the mean states of the threads, the device's queue and the duration of a sync, and write p99 for each 250 ms.
+
+0.6.2 and 0.7.0 (1287c455) took turns with `--rows-mib 700 --jobs backup repair --merge-wait 4`, three times each. No row was wrong, and no write failed. Cells are the median and the range. CPU time includes the command's.
+These jobs last 1 to 21 s, so fixed costs weigh heavily. Write p99 without a job was 4 to 8 ms.
+
+| Job | MiB/s: 0.6.2 | 0.7.0 | CPU-s/GiB: 0.6.2 | 0.7.0 | Write p99, ms: 0.6.2 | 0.7.0 |
+|---|---|---|---|---|---|---|
+| Import | 41 (33–42) | 88 (83–106) | 205 (195–239) | 117 (97–130) | | |
+| Full backup | 189 (184–232) | 193 (162–197) | 19 (17–19) | 26 (26–35) | 15 (14–31) | 20 (17–23) |
+| Its verification | 364 (206–413) | 606 (466–649) | 12 (12–16) | 6.8 (6.2–11) | 5 (5–7) | 10 (8–15) |
+| Backup after 0.1% | 235 (209–253) | 660 (492–720) | 8.7 (8.1–8.8) | 3.7 (3.6–7.8) | 8 (8–9) | 13 (10–15) |
+| Backup after 2% | 233 (196–264) | 542 (449–636) | 8.8 (7.4–9.3) | 5.1 (3.7–7.5) | 8 (8–9) | 13 (10–22) |
+| Chunk moves | 247 (197–271) | 251 (214–255) | 85 (80–104) | 72 (67–115) | 57 (37–62) | 63 (47–78) |
+| Repair | 65 (62–76) | 103 (95–114) | 15 (11–25) | 26 (21–40) | 9 (8–13) | 14 (14–15) |
+
+The backup after 2% reads at most 0.02 bytes for each byte of the store, and 0.6.2 read 0.9 to 1.1. **A full backup and a repair take more CPU time than in 0.6.2,** and both now read their rows on a second replica too. Chunk moves differ by less than the noise.
+
+#### Chunk moves
+
+`scripts/measure-jobs --jobs move --rows-mib 4000 --merge-wait 6 --loaded-cache DIR --explain move` moves 2,000 MiB in each process's first move, without TLS. The machine has 32 AMD EPYC cores, and one disk that reads about
+2,400 MiB/s and writes 1,300 to 2,800. These are the median and range of three runs of commit 2ec706a7. No row was wrong.
+
+| | Measured | Target |
+|---|---|---|
+| MiB/s, including 0.3 s for the `start` command | 460 (451–525); the disk allows 570 to 680 | 1,200 |
+| CPU-s/GiB, including the reclamation after the move | 38 (33–44), of which exports 16 | 15 |
+| Bytes written for each byte | 1.03 (1.00–1.22) | 1.0 |
+| Write p99 in ms, which is 4.9 to 6.1 when idle | 23 (22–36) | 5 more than idle |
+| The last tenth of the commits, as a share of the time | At most 3% | 15% |
+
+The following rows are single runs that did not compare the rows. On a disk that six servers share, the budget changes little, and no setting meets the latency target.
+
+| | MiB/s | Write p99, ms |
+|---|---|---|
+| `--latency-budget 1ms` | 444 | 20 |
+| `--latency-budget unlimited` | 559 | 33 |
+| A reshard to one shard (`--jobs abort`), until a third was copied | 344 | 14 |
+| From 1 to 2 s after the OK of its abort; the next 8 s | | 3.9; 5.7 |
+
+### A start of 400 server processes
+
+```sh
+scripts/measure-large-start                                  # this checkout; about four minutes and 65 GiB of memory
+scripts/measure-large-start ../old/shardfence --servers 200  # any build, at another size
+```
+
+It runs `local up --coordinators 5 --servers 400 --shards 400 --initial-shards 300 --chunks 1800000`, so the balancer moves empty chunks from the start. It then times three stops over HTTP,
+each during moves: after the start, after a `SIGSTOP` of all coordinators for 5 s, and after a `SIGKILL` of their leader. After each it watches the term for 10 s.
+It exits 1 if the start exceeds `--start-timeout` or a stop is not acknowledged.
+
+The 405 JVMs saturate 32 cores, mostly with cold code and its compilation. So this shows whether [overloaded coordinators](../../docs/internals/architecture.md#an-overloaded-coordinator) recover, and not how long a stop takes on separate machines.
+
+| Figure | 0.7.0 (1440db5e) |
+|---|---|
+| Start, s | 128; 92; 92 |
+| Stop after the start, s | 1.06; 0.92; 0.98 |
+| Stop after the pause, s | 0.72; 0.66; 0.57 |
+| Stop after the leader's kill, s | 2.24; 2.18; 1.64 |
+| Busiest coordinator after the stops, cores | 0.2 |
+| Load average | 280 to 520 |
+
+After the stops no election happened without a fault. On another machine 0.6.2 exceeded `--start-timeout 190` three times: its control queues overflowed and a leader lost its quorum.
+An earlier build of 0.7.0 stopped two to five times as fast, for a reason that is [not established](../decisions/cost-of-explicit-history.md#slower-stops-beside-400-server-processes).
+
+### Other stores, beside 0.5.0
+
+```sh
+scripts/compare-peers                                                  # every store, three times in turn; over half an hour
+scripts/compare-peers shardfence,shardfence=../old/shardfence,kvrocks-unsynced --rounds 1 --replicas 1
+```
+
+Each store runs on this machine as two shards of three replicas, with one process for each replica. The first shard gets 2 GiB of incompressible
+1 KiB rows, and half of them move under 500 Zipf writes a second. Then every row is read back, and checked against the acknowledged writes.
+Prefix the command with `taskset` to pin it. It installs the stores from conda-forge with `micromamba`, and Cassandra from Maven Central.
+
+| Store | A write is acknowledged | What is timed |
+|---|---|---|
+| `shardfence` | After a majority's fsync | The balancer with default settings and 64 MiB chunks, to its last commit |
+| `kvrocks`, `valkey` | After the primary's fsync | One migration of half of the slots without rate limits, until the recipient's replicas have caught up |
+| `kvrocks-unsynced`, `valkey-unsynced` | Before any fsync | The same |
+| `mongodb-7.0`, `mongodb-8.3` | After a majority's fsync | `moveRange` of one 64 MiB chunk after another, for about 20 s. conda-forge's 8.3 is a debug build. |
+| `cassandra` | After a majority's fsync | A second data centre's `rebuild` of all rows from whole files. It only copies: nothing is cut over. |
+
+| Store | Rows, GiB | MiB/s | Write p99 when stopped, ms | While moving | CPU-s/GiB | Writes/byte |
+|---|---|---|---|---|---|---|
+| Shardfence 0.5.0 | 1 | 203, 174, 174 | 3.5, 3.9, 4.0 | 13.7, 17.4, 22.8 | 33, 38, 36 | 1.0, 1.0, 1.1 |
+| Kvrocks 2.14.0 | 1 | 130, 134, 123 | 1.2, 0.9, 1.0 | 105, 66, 220 | 35, 34, 35 | 2.5 |
+| The same, unsynced | 2 | 113, 160 | 0.5, 0.4 | 8.6, 6.6 | 48, 30 | 2.3 |
+| Cassandra 5.0.9 | 1 | 137, 161 | 6.0, 6.0 | 920, 549 | 21, 32 | 1.0 |
+| MongoDB 7.0.34 | 1 | 42, 47, 49 | 6.9, 7.6, 8.2 | 299, 55, 39 | 226, 193, 194 | 3.3 |
+| Valkey 9.1.0 | 1 | 21, 22, 23 | 1.5, 1.4, 1.6 | 28, 24, 31 | 55, 53, 52 | 2.3 |
+| The same, unsynced | 2 | 100, 106, 109 | 0.9, 0.6, 0.6 | 8.3, 22, 24 | 31, 26, 28 | 1.4 |
+
+Shardfence misses its target of 400 MiB/s with 5 ms added: the one disk [allows about 280](../decisions/first-move.md).
+No run found a wrong row. Shardfence's runs are from other machines of the same type. Cassandra's runs are from an earlier sitting, and a third run of unsynced Kvrocks exceeded its timeout of 100 s.
+`CPU-s/GiB` is that of all servers, and `writes/byte` is what they wrote for each moved byte and replica. Both include 3 s after the move, and are net of
+the load's own. [The journal](../decisions/move-comparison.md) has the runs so far.
