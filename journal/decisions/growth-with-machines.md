@@ -9,6 +9,7 @@
 | 12, then 48 servers of 4 cores | With full chunks and equal rows for each server, do moves, repair, backup and restore reach three times the rate? What limits a recipient that has idle cores? How does 0.6.2 do on the same 12? |
 | 400 servers of 2 cores | What is the time to safe beside 250 full chunks, under each fault? What do users see of a silent death during a rebalance, and of a power cut that one machine does not survive? Do a backup with default settings, a schedule and a prune succeed across 4,000 shards? Does RESP carry the full load from a cold start? |
 | 1,000 machines | Does the cluster form, keep its leader without a fault, and cut about 10,000 shards? Is the time to safe within 1.5 times that of 400? |
+| 12 servers of 4 cores, once more | Does the final [gate for ingestions](../bugs/level-0-collapse.md) move at full speed on servers with many full chunks, and keep users' writes from failing under frequent stops and aborts? |
 
 No more than 500 machines were to be had, so the last questions were put to 950 servers on 475 machines of 2 cores, beside 25 for the other roles. **No run of this version had 1,000 machines.**
 
