@@ -45,6 +45,21 @@ But three servers still ingested 61 to 116 files into level 0, and a rebalance s
 
 By reading, two members could also each select another single file, because each took its own oldest request.
 
+## The final version on 12 machines
+
+[One run](../decisions/growth-with-machines.md#12-servers-with-the-final-gate-commit-253ca09c) repeated the sizes and the load of the collapse, and its stops and aborts on 12 servers and then on 11. Each column had other machines and another commit.
+
+| | No gate | First version | Final version |
+|---|---|---|---|
+| Time lost to other tenants | 3% | 20% | 12% |
+| Rebalance, s | 24, 25 | 107 | 22, 14 |
+| Reshard, s | 28 | 49, 118 | 22, 46 |
+| Most files that a server ingested into level 0 | 130 | 116 | 4, of about 1,600 |
+| Error replies under stops and aborts | 37,902 | 0 | 0 |
+| Median write under aborts, ms | 1,782 | 15 | 12, 18 |
+
+Level 0 had at most 19 files. This load overwrote no preloaded row, and its aborts copied less than those of the earlier runs.
+
 ## Tests
 
 `TableCopyTest` and `IngestionGateTest` check the rule, and `RocksStateStoreTest` that a real store closes and opens the gate.

@@ -54,7 +54,7 @@ A power cut of all 12, after which one did not return, ended with every shard se
 
 That commit was d4e8dec2 with the first [gate for ingestions](../bugs/level-0-collapse.md), and the load used the Java client. These were other machines, which lost 20% of their time to other tenants, and some 55%, so the rates cannot be compared.
 The same stops and aborts failed no operation, although three servers still ingested 61 to 116 files into level 0. But a rebalance took 107 s and transferred almost nothing for 38 of them, a reshard took 118 s, and a repair during a rebalance 86 s,
-with one write of 10 s. The gate's fallback was changed for that. **The changed gate has not run on servers that each hold as many chunks as these.** A cold start of RESP there failed 2.6% of the first 10 s of operations. All 11 histories passed.
+with one write of 10 s. The gate's fallback was changed for that. [The changed gate](#12-servers-with-the-final-gate-commit-253ca09c) ran last. A cold start of RESP there failed 2.6% of the first 10 s of operations. All 11 histories passed.
 
 ## 400 servers, commit 5e244e7d
 
@@ -142,6 +142,35 @@ The sender was paused for the reshards' commits here too. It was often behind it
 The shards had about 20 elections a second. Servers judged their network slow 623 times and normal again 533 times, and a slow one hands over about ten leaderships, which accounts for most. No leader logged the lack of a quorum.
 No machine's two stores ingested more than 15 files into level 0.
 
+## 12 servers with the final gate, commit 253ca09c
+
+This is the code of 0.7.0, with the sizes of the first run and its load through RESP, but without backups. The servers lost 12% of their time to other tenants: two of them 31 and 47%, and the median one 5%.
+**The gate kept the speed of the first run, and the collapse did not recur.** All 7 histories of the load and the commands passed.
+
+| Phase, in order | GiB, s, MiB/s | No gate, s | First gate, s | Stolen | Write p50 / p99 / max, ms | Error replies |
+|---|---|---|---|---|---|---|
+| Stopped, twice | | | | 11%, 9% | 13 / 219 / 632, then 12 / 87 / 362 | 0 |
+| Rebalance | 13.8, 22, 630 | 24 | | 7% | 20 / 293 / 677 | 0 |
+| Reshard | 14.0, 22, 640 | 28 | 49 | 9% | 24 / 455 / 1,230 | 0 |
+| Rebalance | 14.0, 14, 1,000 | 25 | 107 | 11% | 23 / 219 / 563 | 0 |
+| Stops for 100 s | | | | 9% | 14 / 241 / 1,326 | 0 |
+| 45 aborts | | | | 12% | 12 / 208 / 934 | 0 |
+| Reshard | 14.8, 46, 330 | | 118 | 18% | 17 / 148 / 499 | 0 |
+| Rebalance with a silent death | 15.5, 92; repaired after 64 | | 192; 86 | 14% | 23 / 640 / 1,664 | 0 |
+| Stops for 45 s, on 11 servers, as before the collapse | | | | 12% | 22 / 155 / 456 | 0 |
+| 45 aborts, on 11 servers | | | | 13% | 18 / 105 / 342 | 0 |
+
+Of 19,834 ingested files 13 went into level 0, at most 4 on a server, and no level 0 exceeded 19 files. The runs differ in their machines and in other commits, so the times do not isolate the gate.
+The p99 during the first reshard and the second rebalance was five and three times that of the first run. In the reshard of 46 s, one of the last servers lost 62% of its time; whether the gate also delayed it is unknown.
+The aborts copied less than before: a server sent 6 and 10 MiB/s, against 15 without a gate and 33 with the first. The cause was not isolated.
+
+- **The preload failed.** It writes as fast as it can, and 6,716 of 18.9 million rows were still refused after its five passes: "a replica's disk is nearly full or too slow". The named shard had a replica on the server that lost 41% of its time, whose level 0 had 15 files and whose disk had room.
+  Nothing had been ingested yet. A second preload was killed after half a minute, and the load then used new keys. So it overwrote no preloaded row, and none was read back.
+- **A twelfth of the load got no reply after the death,** and the table omits it. `bench` has no timeout for RESP, and stayed connected to the paused server's router. Its check began only when that process was killed, which ended those 112,749 operations as unknown. No other operation failed.
+- **One stop took 3.2 s.** It followed a `kill -9` of the leader while two other coordinators of one core were still starting after earlier kills. The next leader was elected 0.9 s after the later of them listened. The next slowest of 547 stops and aborts took 1.1 s.
+- The coordinators aborted 19 stalled moves, all 10 to 14 s after the death.
+- The first command sender's own writes had a p99 of 4.5 s, probably because it is paused for the reshards' commits. The loaders saw no such delay.
+
 ## What stands in the way
 
 | Target | Measured | Limit |
@@ -156,4 +185,4 @@ No machine's two stores ingested more than 15 files into level 0.
 
 Backups and restores of thousands of small shards are far from their limits: 82 and 76 s, against 9 and 10. Each server had only 0.5 GiB, so these runs show the fixed cost of a shard, and not the rate of a full server.
 
-The runs took 957 core-hours: 106 for 12 and 48 servers, 25 for the second 12, 456 for the 400 and 369 for the 950.
+The runs took 976 core-hours: 106 for 12 and 48 servers, 25 for the second 12, 456 for the 400, 369 for the 950 and 19 for the last 12.
