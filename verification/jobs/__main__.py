@@ -29,6 +29,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--server-rate", help="a cap on the bytes of files into and out of each server, such as 50MiB/s")
     parser.add_argument("--merge-wait", type=float, default=8, help="seconds after the moves that count in their costs")
     parser.add_argument("--no-verify-new", dest="verify_new", action="store_false", help="0.6.2 has no `verify --new`")
+    parser.add_argument("--export-files", action="store_true", help="0.6.2 has no `export --output -`")
     parser.add_argument("--directory", type=Path, default=Path("/var/tmp"), help="needs three times --rows-mib")
     parser.add_argument("--loaded-cache", type=Path, help="keep the loaded cluster here, and restart copies of it")
     parser.add_argument("--explain", nargs="*", default=[], metavar="JOB", help="print where these rows' time went")
@@ -43,7 +44,7 @@ def main() -> int:
     for launcher in {OWN_LAUNCHER, options.launcher}:
         subprocess.run([launcher.absolute(), "--version"], check=True, stdout=subprocess.DEVNULL)
     driver_jar = next(find_library_directory(OWN_LAUNCHER).glob("shardfence-bench-*.jar"))
-    build = Build(Path(os.path.abspath(options.launcher)), driver_jar)
+    build = Build(Path(os.path.abspath(options.launcher)), driver_jar, streams_exports=not options.export_files)
     runs = []
     mismatch_count = 0
     for rows_mib in options.rows_mib:

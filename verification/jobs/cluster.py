@@ -3,6 +3,7 @@
 import json
 import shutil
 import subprocess
+import tempfile
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
@@ -29,11 +30,20 @@ def wait_until(condition: Callable[[], object]) -> None:
         time.sleep(0.05)
 
 
+def wait_for_exports(exports: list[subprocess.Popen[bytes]]) -> None:
+    for export in exports:
+        error_output = export.communicate()[1]
+        if export.returncode != 0:
+            raise RuntimeError(f"{export.args!r} exited {export.returncode}: {error_output!r}")
+
+
 @dataclass(frozen=True)
 class Build:
     launcher: Path
     driver_jar: Path
     """The jar of this checkout with JobsDriver. It precedes the build's own libraries on the class path."""
+    streams_exports: bool
+    """Whether its `export` takes `--output -`."""
 
     def run_command(self, *arguments: object) -> Any:
         command = [self.launcher, *map(str, arguments), "--json"]
@@ -82,19 +92,30 @@ class Cluster:
     def count_mismatches(self, row_count: int, changes: list[str]) -> int:
         """Compares every row with the expected one. Several exports of disjoint ranges feed one check."""
         bounds = [f"{100 * index // EXPORT_COUNT}%" for index in range(EXPORT_COUNT + 1)]
-        command = [str(self.build.launcher), "export", "--cluster", str(self.file.path), "--output", "-", "--range"]
+        prefix = [str(self.build.launcher), "export", "--cluster", str(self.file.path), "--range"]
+        commands = [[*prefix, f"{start}..{end}", "--output"] for start, end in pairwise(bounds)]
+        check = self.check_streams if self.build.streams_exports else self.check_files
+        return check(commands, row_count, changes)
+
+    def check_files(self, commands: list[list[str]], row_count: int, changes: list[str]) -> int:
+        with tempfile.TemporaryDirectory(dir=self.file.path.parent) as directory:
+            paths = [f"{directory}/{index}.jsonl" for index in range(len(commands))]
+            exports = [
+                subprocess.Popen([*command, path], stdout=subprocess.DEVNULL, stderr=PIPE)
+                for command, path in zip(commands, paths, strict=True)
+            ]
+            wait_for_exports(exports)
+            return int(self.build.run_driver("check", row_count, ",".join(paths), *changes))
+
+    def check_streams(self, commands: list[list[str]], row_count: int, changes: list[str]) -> int:
         with ExitStack() as stack:
             exports = [
-                stack.enter_context(subprocess.Popen([*command, f"{start}..{end}"], stdout=PIPE, stderr=PIPE))
-                for start, end in pairwise(bounds)
+                stack.enter_context(subprocess.Popen([*command, "-"], stdout=PIPE, stderr=PIPE)) for command in commands
             ]
             descriptors = [export.stdout.fileno() for export in exports if export.stdout]
             paths = ",".join(f"/dev/fd/{descriptor}" for descriptor in descriptors)
             mismatch_count = self.build.run_driver("check", row_count, paths, *changes, pass_fds=descriptors)
-            for export in exports:
-                error_output = export.communicate()[1]
-                if export.returncode != 0:
-                    raise RuntimeError(f"{export.args!r} exited {export.returncode}: {error_output!r}")
+            wait_for_exports(exports)
         return int(mismatch_count)
 
     def save_copy(self, target: Path) -> None:
