@@ -42,7 +42,8 @@ Figures are of 0.7.0 or its development builds, unless they name another version
 | Backup | The first backup after an upgrade, a recreation or the loss of all coordinators cannot notice a mount that is missing on every machine. |
 | Scale | A search of the balancer, a measurement of the disks and the last step of `status` [visit all shards](decisions/leader-at-scale.md): 5 to 40 ms with 10,000, and up to 110 in cold code. Creating such a cluster takes one turn of 0.3 s. A router has a connection to every server. |
 | Slow servers | A server that is slow but alive keeps its replicas. On 400 one-core machines one had a part in 40 to 70% of the slowest writes, which took up to 5.7 s. On noisy machines servers judge themselves slow and normal in turn, which caused 20 shard elections a second among 950. A coordinator that judges itself slow still wins elections, and then hands over. |
-| Unexplained | With 4,000 shards a restore transferred nothing in its first 55 of 76 s, and a full backup spent 55 of 82 s on its last third. The slowest stop there took 783 ms. On 950 servers one chunk of a reshard took 18 s longer than the others. On 12 noisy servers one write took 10 s during a repair. |
+| Unexplained | With 4,000 shards a restore transferred nothing in its first 55 of 76 s, and a full backup spent 55 of 82 s on its last third. The slowest stop there took 783 ms. On 950 servers one chunk of a reshard took 18 s longer than the others. On 12 noisy servers one write took 10 s during a repair, and a repair during a rebalance 64 s. |
+| Bench | `bench` has no timeout for RESP, so it does not finish beside a paused server. Its preload gives up after five passes if a slow replica refuses writes, as for 6,716 of 18.9 million rows in one run. |
 | RESP | Clients that send one command at a time get no backpressure while a router connects. On 12 just-started servers whose hosts withheld 20 to 55% of their time, 2.6% of the first 10 s failed. TLS handshakes of the RESP and HTTP ports do not yield. |
 | RESP | On an overloaded machine, a half-closed pipeline of 20,000 writes once had only 1,024 applied. The likely cause is by design: an end of input 50 ms after the last command counts as a client's timeout. At twice the sustainable rate, 12% of the writes there ended `UNKNOWN`. |
 | Prune | One server deletes the files, and the job shows no progress while the servers read. A schedule does not verify the replaced layers of older kept backups again. Files of interrupted uploads stay while their layer is needed. |
