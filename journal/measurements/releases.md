@@ -368,3 +368,8 @@ Shardfence misses its target of 400 MiB/s with 5 ms added: the one disk [allows 
 No run found a wrong row. Shardfence's runs are from other machines of the same type. Cassandra's runs are from an earlier sitting, and a third run of unsynced Kvrocks exceeded its timeout of 100 s.
 `CPU-s/GiB` is that of all servers, and `writes/byte` is what they wrote for each moved byte and replica. Both include 3 s after the move, and are net of
 the load's own. [The journal](../decisions/move-comparison.md) has the runs so far.
+
+## Failed runs of 0.6.2 beside 8d059ef5
+
+`scripts/measure-jobs --rows-mib 2000` first ran 0.6.2 and 0.7.0 alternately. All three runs of 0.6.2 exited 1 before they printed a figure: since c90b37c0 the check of the rows read `export --output -`, which 0.6.2 takes for a file name.
+The [published runs](../../docs/performance.md#jobs) of 0.6.2 therefore came afterwards, with the script patched to check exported files. There was no time left to compare `archive` again.
