@@ -124,10 +124,8 @@ Since 0.4.0:
 
 Since 0.5.0, the fixes have [cost](measurements/releases.md#one-build-against-another) about a tenth of peak writes and a third of the moves of tiny chunks. In 0.6.0, before the log's second sync, that was 11% and 9%.
 
-Since 0.6.2, the safety fixes have [cost](decisions/cost-of-explicit-history.md) a quarter of the moves of tiny chunks, 49% more CPU time for moves of JSON rows, and 21% for imports.
+Since 0.6.2, a full backup takes 45% more CPU time and a `SET` about half more, and write p99 is 2 ms higher without a job and up to 12 ms during one ([figures](../docs/performance.md#jobs)). `archive` was last compared with 0.6.2 [before most speed work](decisions/cost-of-explicit-history.md).
 Stops among 400 processes took about 1 s, against 0.2 s before nodes were verified, on another saturated machine. On one machine the two builds took 1.75 and 0.99 s, once each. The cause is unknown.
-
-With 700 MiB of rows, a full backup takes about 40% more CPU time than in 0.6.2, and a repair 80% ([figures](../docs/performance.md#jobs)). No job was shown to meet its targets for rate, CPU time or latency.
 
 ## Not built
 

@@ -106,3 +106,7 @@ Every row was compared, also after 58 restores of their backups and snapshot fil
 ## Left out
 
 Users and roles, rolling upgrades, power failures or S3 during an upgrade, transactions of the Java client, the HTTP routes for backups, real S3, and more than one machine.
+
+## After the last fix
+
+The short check ran again on 5dd09803, which has the release's Java code: two clusters under 260 s of faults each, then a read of every key, a backup, restores and a scrub. Both records passed every check.
