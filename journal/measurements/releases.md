@@ -373,3 +373,19 @@ the load's own. [The journal](../decisions/move-comparison.md) has the runs so f
 
 `scripts/measure-jobs --rows-mib 2000` first ran 0.6.2 and 0.7.0 alternately. All three runs of 0.6.2 exited 1 before they printed a figure: since c90b37c0 the check of the rows read `export --output -`, which 0.6.2 takes for a file name.
 The [published runs](../../docs/performance.md#jobs) of 0.6.2 therefore came afterwards, with the script patched to check exported files. There was no time left to compare `archive` again.
+
+## Jobs at db123619, in turn with 0.6.2
+
+`scripts/measure-jobs --rows-mib 700 --merge-wait 2`, three times each. **Two runs of 0.6.2 exceeded a timeout of 125 s and printed nothing,** so it has one. No row of the four runs was wrong. CPU time includes the command.
+
+| Job | MiB/s: 0.6.2 | 0.7.0 | CPU-s/GiB: 0.6.2 | 0.7.0 | Write p99, ms: 0.6.2 | 0.7.0 |
+|---|---|---|---|---|---|---|
+| None | | | | | 2.7 | 5.5; 4.9; 5.5 |
+| Import | 43 | 100; 113; 119 | 187 | 96; 84; 79 | | |
+| Full backup | 237 | 203; 215; 204 | 16 | 25; 23; 24 | 14 | 23; 13; 15 |
+| Backup after 2% | 274 | 657; 438; 561 | 8.1 | 3.7; 5.4; 4.4 | 8 | 10; 8; 10 |
+| Moves | 279 | 265; 284; 278 | 64 | 36; 34; 34 | 56 | 67; 43; 49 |
+| Repair | 71 | 90; 94; 89 | 14 | 7; 66; 18 | 9 | 18; 25; 14 |
+| Restore | 116 | 249; 235; 223 | 110 | 48; 51; 53 | | |
+
+The repair of 66 CPU-s/GiB wrote three times the bytes of the others, and was not traced.
