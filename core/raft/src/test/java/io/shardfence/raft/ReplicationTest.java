@@ -34,6 +34,22 @@ class ReplicationTest {
     }
 
     @Test
+    void followersApplyAnOccasionalWriteWithoutALaterOne() {
+        int shard = 0;
+        TestCluster cluster = new TestCluster(1, 3, RaftOptions.DEFAULT);
+        cluster.bootstrapGroup(shard, List.of(1, 2, 3));
+        cluster.scheduler.runFor(2_000);
+        DigestMachine leader = cluster.findLeader(shard).getMachine(shard);
+
+        for (int count = 0; count < 10; count++) {
+            DigestMachine.Proposal proposal = leader.proposeCommand(16);
+            cluster.scheduler.runFor(130);
+            assertThat(proposal.applied).isTrue();
+            assertThat(cluster.nodes.values()).allMatch(node -> node.getMachine(shard).digest == leader.digest);
+        }
+    }
+
+    @Test
     void entryOfEarlierTermDoesNotCommitByCountingReplicas() {
         TestCluster cluster = TestCluster.createFormed(3);
         cluster.isolateNodes(3);
