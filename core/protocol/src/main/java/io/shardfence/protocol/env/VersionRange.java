@@ -5,8 +5,11 @@ package io.shardfence.protocol.env;
  * which replicas apply entries, so that builds of adjacent releases can run together. See docs/operating/upgrades.md.
  */
 public record VersionRange(int min, int max) {
+    /** The cluster version that release 0.8.0 adds. Below it, nodes write and apply only what 0.7.0 does. */
+    public static final int VERSION_9 = 9;
+
     /** The range of this build. */
-    public static final VersionRange SUPPORTED = new VersionRange(8, 8);
+    public static final VersionRange SUPPORTED = new VersionRange(8, VERSION_9);
 
     private static final int FIRST_VERSION = 8;
 

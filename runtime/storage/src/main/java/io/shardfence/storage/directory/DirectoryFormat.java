@@ -15,7 +15,8 @@ public enum DirectoryFormat {
     VERSION_5("5"),
     VERSION_6("6"),
     VERSION_7("7"),
-    VERSION_8("8");
+    VERSION_8("8"),
+    VERSION_9("9");
 
     /** A start creates or migrates to this format. A later one is written only when an upgrade is finalized. */
     public static final DirectoryFormat CURRENT = forClusterVersion(VersionRange.SUPPORTED.min());
