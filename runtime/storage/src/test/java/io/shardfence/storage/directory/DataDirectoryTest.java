@@ -100,8 +100,8 @@ class DataDirectoryTest {
 
     @Test
     void refusesAnotherFormatVersion() throws IOException {
-        Files.writeString(identityPath, Files.readString(identityPath).replace("format_version=8", "format_version=9"));
-        assertThatThrownBy(() -> DataDirectory.open(file, node)).hasMessageContaining("has format_version 9");
+        Files.writeString(identityPath, Files.readString(identityPath).replace("format_version=8", "format_version=99"));
+        assertThatThrownBy(() -> DataDirectory.open(file, node)).hasMessageContaining("has format_version 99");
     }
 
     @ParameterizedTest
