@@ -1,10 +1,12 @@
 package io.shardfence.protocol;
 
 import io.shardfence.protocol.wire.BackupEvent;
+import io.shardfence.protocol.wire.BackupSummary;
 import io.shardfence.protocol.wire.KnownRepository;
 import io.shardfence.protocol.wire.RepositoryAccess;
 import io.shardfence.protocol.wire.RepositoryLocation;
 import io.shardfence.protocol.wire.RepositorySecrets;
+import java.util.Optional;
 
 /** Separates the secrets of a {@link RepositoryAccess} from the part that may be logged. */
 public final class Repositories {
@@ -20,6 +22,23 @@ public final class Repositories {
 
     public static int countGroups(int shardCount) {
         return (shardCount + GROUP_SHARD_COUNT - 1) / GROUP_SHARD_COUNT;
+    }
+
+    /**
+     * Returns why {@code backup} is not intact even if all its files are. This and the check of those files together decide whether a
+     * backup counts: for the exit code of a command, for a prune, for the schedule and as the cluster's last backup.
+     */
+    public static Optional<String> findDefect(BackupSummary backup) {
+        if (backup.getHasEmptyLayer()) {
+            return Optional.of("backup " + backup.getBackup()
+                    + " was published without its rows; the next `shardfence backup` is a full one");
+        } else if (backup.getUnconfirmedShardsCount() > 0) {
+            return Optional.of(
+                    "backup " + backup.getBackup() + " may lack rows of shards "
+                            + backup.getUnconfirmedShardsList()
+                            + ", which no second replica has confirmed; once they have two live replicas, the next `shardfence backup` uploads them again");
+        }
+        return Optional.empty();
     }
 
     public static RepositoryLocation getLocation(RepositoryAccess access) {

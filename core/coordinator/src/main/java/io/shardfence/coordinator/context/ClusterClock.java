@@ -92,7 +92,7 @@ public final class ClusterClock {
     }
 
     /** Takes the lower median, because only a time that is too low can be corrected at once. */
-    private long getMajorityTimeUs() {
+    public long getMajorityTimeUs() {
         List<Long> offsetsUs =
                 replica.getWallClockOffsetsUs().values().stream().sorted().toList();
         long medianUs = offsetsUs.get((offsetsUs.size() - 1) / 2);

@@ -7,6 +7,7 @@ import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.Repositories;
 import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.Topologies;
+import io.shardfence.protocol.env.VersionRange;
 import io.shardfence.protocol.wire.BackupEvent;
 import io.shardfence.protocol.wire.BackupSpec;
 import io.shardfence.protocol.wire.BackupState;
@@ -83,7 +84,7 @@ final class BackupCutter {
         driver.continueWith(() -> CheckedTasks.runTask(
                 driver,
                 RepositoryTask.newBuilder()
-                        .setPrepareBackup(prepare.setTimeUs(context.getNowUs()))
+                        .setPrepareBackup(prepare.setTimeUs(context.clock().getMajorityTimeUs()))
                         .build(),
                 this::beginBackup));
         job.requestAdvance();
@@ -202,8 +203,22 @@ final class BackupCutter {
                 .setHistoryId(Topologies.getHistoryId(topology))
                 .setChunkCount(topology.getChunkCount())
                 .setHoldMs(context.getNowMs() - holdStartMs);
+        if (Topologies.getClusterVersion(topology) >= VersionRange.VERSION_9) {
+            state.setClusterVersion(Topologies.getClusterVersion(topology))
+                    .setClockTimeUs(context.clock().getMajorityTimeUs())
+                    .addAllFullShards(listConfirmableShards(topology));
+        }
         driver.endStage(StagedDriver.createStep(BackupDriver.createState(BackupDriver.UPLOADING, state)));
         job.requestAdvance();
+    }
+
+    /** Returns the unconfirmed shards of the base that have a second live replica again. A full upload of the others would gain nothing. */
+    private List<Integer> listConfirmableShards(Topology topology) {
+        return prepared.getUnconfirmedShardsList().stream()
+                .filter(shard -> shard < topology.getShardsCount())
+                .filter(shard -> driver.getScope().listLiveReplicas(shard).size()
+                        >= Math.min(2, driver.getScope().listReplicas(shard).size()))
+                .toList();
     }
 
     private Optional<Hold> findHold() {

@@ -196,7 +196,11 @@ final class BackupDriver extends StagedDriver {
                         return;
                     }
                     runTask(RepositoryTask.newBuilder().setPublishBackup(id), published -> {
-                        logEvent(id, BackupEvent.BACKUP_EVENT_FINISH, isLogged -> {});
+                        // FINISH makes it the cluster's last backup, by which the page and the alerts go.
+                        if (Repositories.findDefect(published.getResult().getBackup())
+                                .isEmpty()) {
+                            logEvent(id, BackupEvent.BACKUP_EVENT_FINISH, isLogged -> {});
+                        }
                         endStage(JobStep.newBuilder()
                                 .setResult(published.getResult().toBuilder()
                                         .setStopId(backup.getStopId())

@@ -111,7 +111,7 @@ final class BackupUploads {
     private JobCall.Builder createCall(int shard) {
         UploadCut.Builder upload = UploadCut.newBuilder()
                 .setRepository(driver.job.getAccess())
-                .setBaseRowVersion(state.getBaseRowVersion())
+                .setBaseRowVersion(state.getFullShardsList().contains(shard) ? 0 : state.getBaseRowVersion())
                 .setIsSoleReplica(scope.listLiveReplicas(shard).size() == 1
                         && !driver.context.liveness().isStarting());
         return CallScope.createCall(

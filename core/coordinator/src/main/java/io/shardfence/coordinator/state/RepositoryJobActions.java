@@ -109,7 +109,7 @@ final class RepositoryJobActions {
         if (step.hasResult()) {
             active.job = job.clearStage().setResult(step.getResult()).build();
             state.jobs.endJob(active, JobState.JOB_STATE_COMMITTED);
-            state.schedule.onJobEnded(active.job);
+            state.schedule.onJobEnded(active.job, active.repositoryJob);
         } else if (step.hasFailure()) {
             failJob(active, step.getFailure());
         }
@@ -144,6 +144,6 @@ final class RepositoryJobActions {
         Job.Builder job = active.job.toBuilder().setFailure(failure);
         active.job = (active.repositoryJob.getCommitTimeUs() == 0 ? job : job.setStage(FAILED_AFTER_COMMIT)).build();
         state.jobs.endJob(active, JobState.JOB_STATE_FAILED);
-        state.schedule.onJobEnded(active.job);
+        state.schedule.onJobEnded(active.job, active.repositoryJob);
     }
 }

@@ -9,6 +9,7 @@ import io.shardfence.protocol.wire.CoordinatorCheckpoint;
 import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.RepositoryJobRecord;
 import io.shardfence.protocol.wire.Topology;
 import java.util.List;
 import java.util.Optional;
@@ -92,7 +93,7 @@ public final class ScheduleActions {
         return true;
     }
 
-    void onJobEnded(Job job) {
+    void onJobEnded(Job job, RepositoryJobRecord jobRecord) {
         if (List.of(record.getVerifyJob(), record.getMergeJob(), record.getEarlierMergeJob())
                         .contains(job.getId())
                 && job.getFailure().getStatus() == OutcomeStatus.OUTCOME_STATUS_REJECTED) {
@@ -106,7 +107,7 @@ public final class ScheduleActions {
                 record.toBuilder().setBackupFailure(job.getFailure().getReason());
         if (job.hasResult()) {
             updated.setBackup(job.getResult().getBackup().getBackup())
-                    .setCutTimeUs(job.getResult().getBackup().getTimeUs())
+                    .setCutTimeUs(jobRecord.getState().getBackup().getTimeUs())
                     .setNeedsFullBackup(record.getNeedsFullBackup()
                             && job.getResult().getBackup().getIncremental())
                     .setNeedsMerge(job.getResult().getBackup().getNeedsMerge())

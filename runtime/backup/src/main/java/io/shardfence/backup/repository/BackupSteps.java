@@ -237,7 +237,7 @@ public final class BackupSteps {
         }
         manifest.clearCuts()
                 .addAllCuts(ClusterCut.listEntryIds(cuts))
-                .setTimeUs(state.getTimeUs())
+                .setTimeUs(state.getClockTimeUs() != 0 ? state.getClockTimeUs() : state.getTimeUs())
                 .setHistoryId(state.getHistoryId())
                 .setMapVersion(state.getMapVersion())
                 .setChunkCount(cuts.get(0).getChunkCount())
