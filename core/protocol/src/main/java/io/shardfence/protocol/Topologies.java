@@ -1,6 +1,7 @@
 package io.shardfence.protocol;
 
 import io.shardfence.protocol.env.VersionRange;
+import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.CoordinatorHeartbeat;
 import io.shardfence.protocol.wire.DiskSize;
 import io.shardfence.protocol.wire.LegacyPlacement;
@@ -37,6 +38,16 @@ public final class Topologies {
 
     public static int getClusterVersion(Topology topology) {
         return VersionRange.decodeVersion(topology.getClusterVersion());
+    }
+
+    /**
+     * Returns whether the sender of {@code request} already has {@code topology}, so that the reply can omit it. Every router asks while a
+     * shard has no leader. A version alone repeats after a rollback, and old topologies have no id.
+     */
+    public static boolean isKnown(AdminRequest request, Topology topology) {
+        return topology.getLeadershipId() != 0
+                && topology.getLeadershipId() == request.getKnownTopologyLeadershipId()
+                && topology.getVersion() == request.getKnownTopologyVersion();
     }
 
     public static boolean hasFormedShard(Topology topology) {

@@ -25,30 +25,34 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Gives a node's {@link Authenticator} the latest user table. A file keeps it for the time after a start in which the node has no current
- * topology: a parked node loads none, and a coordinator applies its log only with a quorum. A node also asks some servers, once after its start
- * because its disk may be old, and continually while it is empty. It runs on the logic thread.
+ * topology: a parked node loads none, and a coordinator applies its log only with a quorum. A node also asks some servers: once after its start,
+ * because its disk may be old, and continually while it is empty or no leader of the coordinators confirms its topology, because it may
+ * have missed a removal that they know. It runs on the logic thread.
  */
 final class UserTableKeeper implements Endpoint {
     private static final Logger LOG = LoggerFactory.getLogger(UserTableKeeper.class);
     private static final String FILE_NAME = "users";
     private static final long TICK_INTERVAL_MS = 250;
     private static final long FETCH_INTERVAL_MS = 1_000;
+    private static final long LEADER_TIMEOUT_MS = 2_000;
     private static final int FETCHED_SERVER_COUNT = 3;
 
     private final Environment env;
     private final Authenticator authenticator;
     private final Path path;
     private final Executor fileExecutor;
-    private final List<Integer> servers;
     private final long requestId;
 
-    /** Only the history id, the version and the user table. */
+    private List<Integer> servers;
+
+    /** Only the user table, and the fields that identify the topology. */
     private Topology current = Topology.getDefaultInstance();
 
     private UserTable savedTable = UserTable.getDefaultInstance();
     private boolean hasOwnTopology;
     private boolean hasServerAnswer;
     private long nextFetchMs = Long.MIN_VALUE;
+    private long confirmationExpiryMs = Long.MIN_VALUE;
 
     UserTableKeeper(
             Environment env,
@@ -61,7 +65,11 @@ final class UserTableKeeper implements Endpoint {
         this.fileExecutor = fileExecutor;
         path = dataDirectory.resolve(FILE_NAME);
         requestId = env.random().nextLong();
-        servers = fileTopology.getNodesList().stream()
+        servers = listOtherServers(fileTopology);
+    }
+
+    private List<Integer> listOtherServers(Topology topology) {
+        return topology.getNodesList().stream()
                 .filter(node -> node.getRole() == NodeRole.NODE_ROLE_SERVER && node.getId() != env.nodeId())
                 .map(NodeInfo::getId)
                 .toList();
@@ -83,7 +91,10 @@ final class UserTableKeeper implements Endpoint {
     }
 
     void onTopology(Topology topology) {
-        hasOwnTopology |= topology.getVersion() > 0;
+        if (topology.getVersion() > 0) {
+            hasOwnTopology = true;
+            servers = listOtherServers(topology);
+        }
         applyTopology(topology);
     }
 
@@ -97,9 +108,17 @@ final class UserTableKeeper implements Endpoint {
 
     @Override
     public void onMessage(int peer, Envelope message) {
-        if (peer > 0 && message.hasAdminReply() && message.getAdminReply().getRequestId() == requestId) {
+        if (peer > 0 && message.getCoordinatorHeartbeat().getFromLeader()) {
+            if (message.getCoordinatorHeartbeat().getTopologyVersion() <= current.getVersion()) {
+                confirmationExpiryMs = env.scheduler().getNowMs() + LEADER_TIMEOUT_MS;
+            }
+        } else if (peer > 0
+                && message.hasAdminReply()
+                && message.getAdminReply().getRequestId() == requestId) {
             Topology offered = message.getAdminReply().getTopology();
-            hasServerAnswer |= offered.getVersion() > 0;
+            // A server omits a topology that equals the known one.
+            hasServerAnswer |=
+                    offered.getVersion() > 0 || !message.getAdminReply().hasTopology();
             // A later history has higher versions, and a server of its parent may still run.
             if (offered.getVersion() > current.getVersion()
                     && (!hasOwnTopology || offered.getHistoryId() == current.getHistoryId())) {
@@ -121,6 +140,7 @@ final class UserTableKeeper implements Endpoint {
         current = Topology.newBuilder()
                 .setHistoryId(topology.getHistoryId())
                 .setVersion(topology.getVersion())
+                .setLeadershipId(topology.getLeadershipId())
                 .setUserTable(topology.getUserTable())
                 .build();
         authenticator.setUserTable(current.getUserTable());
@@ -129,12 +149,15 @@ final class UserTableKeeper implements Endpoint {
 
     private void runTick() {
         authenticator.expirePasswords();
-        if (!(hasOwnTopology && hasServerAnswer)
-                && !servers.isEmpty()
-                && env.scheduler().getNowMs() >= nextFetchMs) {
-            nextFetchMs = env.scheduler().getNowMs() + FETCH_INTERVAL_MS;
-            AdminRequest.Builder request =
-                    AdminRequest.newBuilder().setRequestId(requestId).setTopology(TopologyQuery.getDefaultInstance());
+        long nowMs = env.scheduler().getNowMs();
+        boolean isConfirmed = hasOwnTopology && hasServerAnswer && nowMs < confirmationExpiryMs;
+        if (!isConfirmed && !servers.isEmpty() && nowMs >= nextFetchMs) {
+            nextFetchMs = nowMs + FETCH_INTERVAL_MS;
+            AdminRequest.Builder request = AdminRequest.newBuilder()
+                    .setRequestId(requestId)
+                    .setTopology(TopologyQuery.getDefaultInstance())
+                    .setKnownTopologyVersion(current.getVersion())
+                    .setKnownTopologyLeadershipId(current.getLeadershipId());
             int firstIndex = env.random().nextInt(servers.size());
             for (int offset = 0; offset < Math.min(FETCHED_SERVER_COUNT, servers.size()); offset++) {
                 env.network()

@@ -2,11 +2,11 @@ package io.shardfence.coordinator.request;
 
 import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.ChunkRange;
 import io.shardfence.protocol.wire.RoutePage;
-import io.shardfence.protocol.wire.Topology;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the queries that any replica may serve from its applied state, however stale. */
@@ -19,7 +19,7 @@ final class ReplicaQueries {
             return reply.setError(Outcomes.createRetryable("this coordinator has no state yet"));
         }
         if (request.hasTopology()) {
-            return isKnown(request, state.getTopology())
+            return Topologies.isKnown(request, state.getTopology())
                     ? reply
                     : state.membership
                             .getRecentTopologies()
@@ -48,12 +48,5 @@ final class ReplicaQueries {
                 chunks.getEnd(),
                 (start, end, owner) -> page.addRunLengths(end - start).addOwners(owner));
         return reply.setRoutePage(page);
-    }
-
-    /** Every router asks while a shard has no leader. A version alone repeats after a rollback, and old topologies have no id. */
-    private static boolean isKnown(AdminRequest request, Topology topology) {
-        return topology.getLeadershipId() != 0
-                && topology.getLeadershipId() == request.getKnownTopologyLeadershipId()
-                && topology.getVersion() == request.getKnownTopologyVersion();
     }
 }

@@ -398,10 +398,11 @@ public final class ServerNode implements Endpoint {
     /** Tells the topology to a client that reaches none of the coordinators that it knows. */
     private void onAdminRequest(int peer, AdminRequest request) {
         if (request.hasTopology()) {
-            AdminReply.Builder reply = AdminReply.newBuilder()
-                    .setRequestId(request.getRequestId())
-                    .setHistoryId(history.getId())
-                    .setTopology(getTopology());
+            AdminReply.Builder reply =
+                    AdminReply.newBuilder().setRequestId(request.getRequestId()).setHistoryId(history.getId());
+            if (!Topologies.isKnown(request, getTopology())) {
+                reply.setTopology(getTopology());
+            }
             server.send(peer, Lane.BULK, Envelope.newBuilder().setAdminReply(reply));
         }
     }
