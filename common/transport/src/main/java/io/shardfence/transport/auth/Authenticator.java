@@ -74,7 +74,7 @@ public final class Authenticator {
         Principal principal =
                 Users.DEFAULT_RESP_USER.equals(name) ? principals.get(createRespKey(hash)) : principals.get(hash);
         if (principal != null
-                && (name == null || name.equals(Users.DEFAULT_RESP_USER) || name.equals(principal.getName()))) {
+                && (name == null || name.equals(Users.DEFAULT_RESP_USER) || isNamedUser(principal, name))) {
             return principal;
         }
         failedLogins.recordFailure(protocol, host, name == null || isSecret(name) ? "" : name);
@@ -99,6 +99,11 @@ public final class Authenticator {
 
     public static String getRemoteHost(Channel channel) {
         return channel.remoteAddress() instanceof InetSocketAddress address ? address.getHostString() : "unknown";
+    }
+
+    /** The name of a token file is no user name, because tokens grant nothing over RESP. */
+    private static boolean isNamedUser(Principal principal, String name) {
+        return name.equals(principal.getName()) && !Users.isFileUser(name);
     }
 
     /** A client may have swapped the name and the password. */

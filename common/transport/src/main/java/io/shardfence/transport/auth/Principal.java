@@ -65,7 +65,7 @@ public final class Principal {
             channels.remove(channel);
         }
         if (isRevoked) {
-            channel.close();
+            abortChannel(channel);
         }
     }
 
@@ -74,9 +74,13 @@ public final class Principal {
     }
 
     /** The close is a task of its own, because the caller may be logic on a channel's event loop. */
-    @SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for a close.
     void revoke() {
         isRevoked = true;
-        channels.forEach(channel -> channel.eventLoop().execute(channel::close));
+        channels.forEach(channel -> channel.eventLoop().execute(() -> abortChannel(channel)));
+    }
+
+    /** Closes below the TLS handler, which would keep the connection working while it waits for a client that does not read. */
+    private static void abortChannel(Channel channel) {
+        channel.unsafe().close(channel.voidPromise());
     }
 }

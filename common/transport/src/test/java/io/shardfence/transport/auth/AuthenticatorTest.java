@@ -3,6 +3,9 @@ package io.shardfence.transport.auth;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.shardfence.protocol.Users;
 import io.shardfence.protocol.wire.FailedLogin;
@@ -81,6 +84,33 @@ class AuthenticatorTest {
         assertThat(logIn("bob", "secret")).isNull();
         assertThat(logIn("ada", createPassword("secret").getSha256())).isNull();
         assertThat(logIn(null, Users.CLIENT_KEY)).isNull();
+    }
+
+    @Test
+    void tokensDoNotLogInOverResp() {
+        authenticator.setFileSecrets(Map.of(Users.OPERATOR_TOKEN, "operator", Users.READ_ONLY_TOKEN, "monitor"));
+
+        assertThat(logIn(Users.OPERATOR_TOKEN, "operator")).isNull();
+        assertThat(logIn(Users.READ_ONLY_TOKEN, "monitor")).isNull();
+        assertThat(logIn("default", "operator")).isNull();
+        assertThat(authenticator.authenticatePassword(
+                        Authenticator.Protocol.HTTP, null, "operator".getBytes(UTF_8), "host"))
+                .isNotNull();
+    }
+
+    /** The TLS handler delays a close in this way while its client reads nothing. */
+    @Test
+    void removalClosesAConnectionWhoseHandlerDelaysTheClose() {
+        setUser(createPassword("secret"));
+        EmbeddedChannel channel = new EmbeddedChannel(new ChannelOutboundHandlerAdapter() {
+            @Override
+            public void close(ChannelHandlerContext context, ChannelPromise promise) {}
+        });
+        logIn("ada", "secret").attachChannel(channel);
+
+        authenticator.setUserTable(UserTable.getDefaultInstance());
+
+        assertThat(isOpen(channel)).isFalse();
     }
 
     @Test

@@ -47,6 +47,10 @@ final class Handshake {
         return authenticator == null || principal != null;
     }
 
+    boolean isRevoked() {
+        return principal != null && principal.isRevoked();
+    }
+
     /** Returns the error for the command {@code name} if the connection's user may not run it, or null. */
     @Nullable
     Reply findRefusal(String name) {

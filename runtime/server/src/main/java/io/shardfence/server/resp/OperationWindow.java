@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,7 @@ final class OperationWindow {
     private final OutageClock outageClock;
     private final Caller caller;
     private final ConnectionMemory memory;
+    private final BooleanSupplier isRevoked;
     private final Runnable onProgress;
     private final KeyQueues<QueuedOperation> keyQueues = new KeyQueues<>(this::releaseOperation);
     /** The operations that wait only for memory. The oldest goes first, because later replies wait for its own. */
@@ -70,11 +72,17 @@ final class OperationWindow {
     private int recentValueBytes;
 
     OperationWindow(
-            Keyspace keyspace, Caller caller, OutageClock outageClock, ConnectionMemory memory, Runnable onProgress) {
+            Keyspace keyspace,
+            Caller caller,
+            OutageClock outageClock,
+            ConnectionMemory memory,
+            BooleanSupplier isRevoked,
+            Runnable onProgress) {
         this.keyspace = keyspace;
         this.caller = caller;
         this.outageClock = outageClock;
         this.memory = memory;
+        this.isRevoked = isRevoked;
         this.onProgress = onProgress;
     }
 
@@ -147,6 +155,11 @@ final class OperationWindow {
     }
 
     void startReadyOperations() {
+        // Permissions are checked when a command is parsed, and the operations of an abandoned connection outlast its
+        // channel.
+        if (!closed && isRevoked.getAsBoolean()) {
+            close();
+        }
         while (!ready.isEmpty()) {
             QueuedOperation operation = ready.element();
             if (closed || (writesCancelled && operation.isWrite())) {

@@ -109,7 +109,8 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         this.dispatcher = new CommandDispatcher(router, handshake, transaction);
         this.parser = new RequestParser(memory);
         this.outageClock = new OutageClock(router.monitor());
-        this.window = new OperationWindow(router.keyspace(), caller, outageClock, memory, turnTrigger);
+        this.window =
+                new OperationWindow(router.keyspace(), caller, outageClock, memory, handshake::isRevoked, turnTrigger);
         LinkTimeout linkTimeout = new LinkTimeout(channel, router.tcpStateReader(), this::resetUnreachableConnection);
         this.replies = new ReplyQueue(channel, memory, turnTrigger, linkTimeout::onOutput);
         this.readAhead = new ReadAhead(channel, budget, replies, new ReadAheadListener());

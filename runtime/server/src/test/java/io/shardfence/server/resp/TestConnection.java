@@ -12,6 +12,7 @@ import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.shardfence.server.TestAuthenticators;
 import io.shardfence.transport.MemoryBudget;
 import io.shardfence.transport.SocketBudget;
+import io.shardfence.transport.auth.Authenticator;
 import java.util.concurrent.TimeUnit;
 
 /** One connection to a RespServer, without a socket. A string holds one byte in each character. */
@@ -19,6 +20,9 @@ final class TestConnection {
     final FakeKeyspace keyspace;
     final RespServer server;
     final MemoryBudget budget;
+    /** Null without a password. */
+    final Authenticator authenticator;
+
     final EmbeddedChannel channel = new EmbeddedChannel();
     /** What the kernel reports. Bytes arrive without a delay in any case. */
     long roundTripMs;
@@ -33,13 +37,14 @@ final class TestConnection {
         keyspace = new FakeKeyspace(seed);
         channel.freezeTime();
         budget = new MemoryBudget(channel.eventLoop(), budgetBytes, warning -> {});
+        authenticator = password == null ? null : TestAuthenticators.createForFiles(password);
         server = new RespServer(
                 channel.eventLoop(),
                 budget,
                 SocketBudget.createUnlimited(),
                 keyspace,
                 this::getTcpState,
-                password == null ? null : TestAuthenticators.createForFiles(password));
+                authenticator);
         server.acceptConnection(channel);
     }
 
