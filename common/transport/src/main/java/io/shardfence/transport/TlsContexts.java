@@ -37,6 +37,9 @@ public final class TlsContexts {
         if (hasCertificate) {
             String certificateName = isNode ? Credentials.NODE_CERTIFICATE : Credentials.CLIENT_CERTIFICATE;
             checkValidity(credentials, certificateName);
+            if (isNode) {
+                checkNodeSubject(credentials);
+            }
             certificate = credentials.getFile(certificateName).toFile();
             key = credentials
                     .getFile(isNode ? Credentials.NODE_KEY : Credentials.CLIENT_KEY)
@@ -85,7 +88,22 @@ public final class TlsContexts {
 
     static boolean hasNodeCertificate(Channel channel) {
         X509Certificate[] chain = getPeerChain(channel.pipeline().get(SslHandler.class));
-        return chain.length > 0 && chain[0].getSubjectX500Principal().getName().equals(Credentials.NODE_SUBJECT);
+        return chain.length > 0 && hasNodeSubject(chain[0]);
+    }
+
+    private static boolean hasNodeSubject(X509Certificate certificate) {
+        return certificate.getSubjectX500Principal().getName().equals(Credentials.NODE_SUBJECT);
+    }
+
+    /** TLS accepts any subject, but every peer would refuse this node's next connection. */
+    private static void checkNodeSubject(Credentials credentials) {
+        X509Certificate certificate = credentials.readCertificate(Credentials.NODE_CERTIFICATE);
+        if (!hasNodeSubject(certificate)) {
+            throw new ConfigException("certificate " + credentials.getFile(Credentials.NODE_CERTIFICATE)
+                    + " has the subject "
+                    + certificate.getSubjectX500Principal().getName()
+                    + ", but must have exactly " + Credentials.NODE_SUBJECT);
+        }
     }
 
     /** It is empty for a client that has presented no certificate. */
