@@ -34,10 +34,7 @@ final class RowOutput {
 
     /** {@code output} changes only if {@code source} throws nothing. */
     static ChangeCounter replaceFile(ChangeSource source, Path output) throws IOException, InterruptedException {
-        if (Files.exists(output) && !Files.isRegularFile(output)) {
-            throw new IllegalArgumentException("output " + output + " exists and is not a regular file");
-        }
-        Path target = Files.exists(output) ? output.toRealPath() : output.toAbsolutePath();
+        Path target = DurableFiles.resolveReplaceableFile(output);
         Path directory = Objects.requireNonNull(target.getParent());
         DurableFiles.createDirectories(directory);
         ChangeCounter counter;

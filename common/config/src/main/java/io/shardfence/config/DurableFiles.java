@@ -25,11 +25,13 @@ import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** File operations whose result survives a power loss. */
 public final class DurableFiles {
     private static final String DEVICE_ATTRIBUTE = "unix:dev";
+    private static final Pattern DESCRIPTOR_DIRECTORY = Pattern.compile("/proc/\\d+(/task/\\d+)?/fd");
     private static final FileAttribute<?> OWNER_ONLY =
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
 
@@ -84,6 +86,31 @@ public final class DurableFiles {
             entries.changeGroup(formerGid, newGid);
         }
         PosixAcls.writeAclIfSupported(target, entries.encodeAcl());
+    }
+
+    /**
+     * Returns the path that a rename must replace to give {@code path} new content, which for a symbolic link is its target.
+     *
+     * @throws IllegalArgumentException if {@code path} is no regular file, or names a file descriptor, as /dev/stdout does. The
+     *     descriptor's owner may be appending to the file behind it, and a rename would discard that file's content.
+     */
+    public static Path resolveReplaceableFile(Path path) throws IOException {
+        if (!Files.exists(path)) {
+            return path.toAbsolutePath();
+        }
+        Path current = path.toAbsolutePath();
+        while (Files.isSymbolicLink(current)) {
+            Path directory = Objects.requireNonNull(current.getParent()).toRealPath();
+            if (DESCRIPTOR_DIRECTORY.matcher(directory.toString()).matches()) {
+                throw new IllegalArgumentException(
+                        "output " + path + " names a file descriptor, but must name a regular file");
+            }
+            current = directory.resolve(Files.readSymbolicLink(current));
+        }
+        if (!Files.isRegularFile(current)) {
+            throw new IllegalArgumentException("output " + path + " exists and is not a regular file");
+        }
+        return current.toRealPath();
     }
 
     private static void writeAndRename(Path path, String text, boolean secret) {

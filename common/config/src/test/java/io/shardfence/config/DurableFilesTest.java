@@ -1,20 +1,25 @@
 package io.shardfence.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.jna.NativeLibrary;
 import com.sun.jna.Platform;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Collections;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
@@ -23,6 +28,35 @@ import org.junit.jupiter.api.io.TempDir;
 class DurableFilesTest {
     @TempDir
     private Path directory;
+
+    @Test
+    void fileBehindADescriptorIsNotReplaceable() throws IOException {
+        Path file = Files.writeString(directory.toRealPath().resolve("feed"), "earlier rows");
+        try (OutputStream unused = Files.newOutputStream(file, StandardOpenOption.APPEND);
+                Stream<Path> descriptors = Files.list(Path.of("/dev/fd"))) {
+            Path descriptor =
+                    descriptors.filter(path -> isLinkTo(path, file)).findAny().orElseThrow();
+            Path link = Files.createSymbolicLink(directory.resolve("stdout"), descriptor);
+
+            for (Path path : List.of(descriptor, link)) {
+                assertThatThrownBy(() -> DurableFiles.resolveReplaceableFile(path))
+                        .hasMessageContaining(path + " names a file descriptor");
+            }
+        }
+        Path link = Files.createSymbolicLink(directory.resolve("link"), Path.of("feed"));
+        assertThat(DurableFiles.resolveReplaceableFile(link)).isEqualTo(file);
+        assertThatThrownBy(() -> DurableFiles.resolveReplaceableFile(directory))
+                .hasMessageContaining("is not a regular file");
+    }
+
+    private static boolean isLinkTo(Path link, Path target) {
+        try {
+            return Files.readSymbolicLink(link).equals(target);
+        } catch (IOException e) {
+            // Another thread has closed that descriptor.
+            return false;
+        }
+    }
 
     @Test
     void entriesOfDirectoriesThatAnotherProcessCreatedAreSynced() throws IOException {

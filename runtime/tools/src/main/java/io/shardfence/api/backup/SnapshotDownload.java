@@ -9,7 +9,6 @@ import io.shardfence.protocol.wire.Row;
 import io.shardfence.routing.SnapshotSink;
 import io.shardfence.routing.SnapshotSink.Header;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -44,9 +43,8 @@ public final class SnapshotDownload {
      */
     public static SnapshotInfo downloadSnapshot(ShardfenceClient client, int shard, Path output, FinalCheck finalCheck)
             throws IOException, InterruptedException {
-        if (Files.exists(output) && !Files.isRegularFile(output)) {
-            throw new IllegalArgumentException("output " + output + " exists and is not a regular file");
-        }
+        // The file replaces a symbolic link, and not its target, so only the checks count.
+        DurableFiles.resolveReplaceableFile(output);
         DurableFiles.createDirectories(
                 Objects.requireNonNull(output.toAbsolutePath().getParent()));
         return downloadIntoExistingDirectory(
