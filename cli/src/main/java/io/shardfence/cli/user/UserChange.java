@@ -9,7 +9,6 @@ import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CommandReply;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.RemoveUserCommand;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -20,24 +19,14 @@ abstract class UserChange extends ChangeCommand {
     private static final Duration NODE_TIMEOUT = Duration.ofSeconds(2);
     private static final long POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
-    /** Generates the password here, so that every attempt of the command has the same hash. */
-    final int submitWithPassword(
-            AdminClient admin, String idPrefix, Command.Builder command, String name, String successText) {
-        String password = Users.generatePassword(new SecureRandom());
-        CommandReply.Builder reply = submitChange(admin, idPrefix, Users.setPassword(command, password)).toBuilder();
-        switch (reply.getOutcome().getStatus()) {
-            case OUTCOME_STATUS_OK -> reply.setPassword(password);
-            case OUTCOME_STATUS_ID_CONFLICT ->
-                reply.getOutcomeBuilder()
-                        .setReason(reply.getOutcome().getReason()
-                                + ". Each call generates a password. If the earlier call's was lost, run: "
-                                + formatCommand("user rotate " + name));
-            default -> {}
+    static void checkName(String name) {
+        if (!Users.isValidName(name)) {
+            throw new IllegalArgumentException("NAME must have " + Users.NAME_SYNTAX);
         }
-        return reportReply(reply.build(), () -> successText + " The password is shown only now:\n" + password);
     }
 
     final int submitRemoval(AdminClient admin, String name) {
+        checkName(name);
         Command.Builder command = Command.newBuilder()
                 .setRemoveUser(RemoveUserCommand.newBuilder().setName(name));
         return reportReply(
@@ -47,15 +36,7 @@ abstract class UserChange extends ChangeCommand {
                         : "Removed user " + name + ", and closed its connections.");
     }
 
-    private CommandReply submitChange(AdminClient admin, String idPrefix, Command.Builder command) {
-        String name = command.hasAddUser()
-                ? command.getAddUser().getName()
-                : command.hasRotateUser()
-                        ? command.getRotateUser().getName()
-                        : command.getRemoveUser().getName();
-        if (!Users.isValidName(name)) {
-            throw new IllegalArgumentException("NAME must have " + Users.NAME_SYNTAX);
-        }
+    final CommandReply submitChange(AdminClient admin, String idPrefix, Command.Builder command) {
         CommandReply reply = submitCommand(admin, idPrefix, command);
         if (reply.getOutcome().hasTopologyVersion()) {
             AdminClient nodeAdmin = admin.withTimeout(NODE_TIMEOUT);

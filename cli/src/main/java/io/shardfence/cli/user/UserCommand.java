@@ -15,6 +15,7 @@ import io.shardfence.protocol.wire.User;
 import io.shardfence.protocol.wire.UserPassword;
 import io.shardfence.protocol.wire.UserRole;
 import io.shardfence.protocol.wire.UsersReply;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,7 @@ import picocli.CommandLine.Parameters;
         })
 public final class UserCommand extends CommandGroup {
     @CommandLine.Command(name = "add", description = "Add a user, and print its password once.")
-    static final class AddUser extends UserChange {
+    static final class AddUser extends PasswordChange {
         @Parameters(paramLabel = "NAME", description = "The user's name.")
         private String name;
 
@@ -44,7 +45,7 @@ public final class UserCommand extends CommandGroup {
         private String role;
 
         @Override
-        protected int runCommand(AdminClient admin) {
+        protected int runCommand(AdminClient admin) throws IOException {
             UserRole parsedRole = Stream.of(UserRole.values())
                     .filter(candidate -> candidate != UserRole.UNRECOGNIZED && candidate.getNumber() > 0)
                     .filter(candidate -> ProtoTrees.formatEnum(candidate).equalsIgnoreCase(role))
@@ -103,7 +104,7 @@ public final class UserCommand extends CommandGroup {
     }
 
     @CommandLine.Command(name = "rotate", description = "Give a user a new password, and print it once.")
-    static final class RotateUser extends UserChange {
+    static final class RotateUser extends PasswordChange {
         @Parameters(paramLabel = "NAME", description = "The user's name.")
         private String name;
 
@@ -116,7 +117,7 @@ public final class UserCommand extends CommandGroup {
         private @Nullable Duration grace;
 
         @Override
-        protected int runCommand(AdminClient admin) {
+        protected int runCommand(AdminClient admin) throws IOException {
             RotateUserCommand.Builder rotate = RotateUserCommand.newBuilder().setName(name);
             if (grace != null) {
                 rotate.setGraceMs(grace.toMillis());

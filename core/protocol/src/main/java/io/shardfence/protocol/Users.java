@@ -3,6 +3,7 @@ package io.shardfence.protocol;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.CommandReply;
 import io.shardfence.protocol.wire.User;
 import io.shardfence.protocol.wire.UserPassword;
 import io.shardfence.protocol.wire.UserRole;
@@ -93,6 +94,22 @@ public final class Users {
         return command.hasAddUser()
                 ? command.setAddUser(command.getAddUser().toBuilder().setPasswordSha256(hash))
                 : command.setRotateUser(command.getRotateUser().toBuilder().setPasswordSha256(hash));
+    }
+
+    /** Returns whether {@code command} is an add_user or a rotate_user whose password has yet to be generated. */
+    public static boolean lacksPassword(Command command) {
+        return (command.hasAddUser() && command.getAddUser().getPasswordSha256().isEmpty())
+                || (command.hasRotateUser()
+                        && command.getRotateUser().getPasswordSha256().isEmpty());
+    }
+
+    /** Returns {@code reply} with {@code password}, unless its command was refused. One with an unknown outcome may have set it. */
+    public static CommandReply addPassword(CommandReply reply, String password) {
+        return switch (reply.getOutcome().getStatus()) {
+            case OUTCOME_STATUS_OK, OUTCOME_STATUS_RETRYABLE ->
+                reply.toBuilder().setPassword(password).build();
+            default -> reply;
+        };
     }
 
     public static boolean changesUsers(Command command) {

@@ -7,6 +7,7 @@ import io.shardfence.httpapi.AdminRoute;
 import io.shardfence.httpapi.HttpApi;
 import io.shardfence.protocol.ObservedHolds;
 import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.Users;
 import io.shardfence.protocol.wire.AbortCommand;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
@@ -64,6 +65,7 @@ import io.shardfence.protocol.wire.UpgradeReply;
 import io.shardfence.protocol.wire.UsersQuery;
 import io.shardfence.protocol.wire.UsersReply;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -224,8 +226,19 @@ public final class AdminClient implements AutoCloseable {
         return executeCommand(Command.newBuilder().setId(id).setAbort(abort).build());
     }
 
-    /** Executes any command. Its caller defaults to the account's name, and counts only if the credential names no user. */
+    /**
+     * Executes any command. Its caller defaults to the account's name, and counts only if the credential names no user. An add_user or
+     * a rotate_user without a hash gets a new password. The reply has it, also if the outcome is retryable and so may be OK.
+     */
     public CommandReply executeCommand(Command command) {
+        if (Users.lacksPassword(command)) {
+            // Each node would generate another password, so a repeated attempt would conflict with the first.
+            String password = Users.generatePassword(new SecureRandom());
+            return Users.addPassword(
+                    executeCommand(
+                            Users.setPassword(command.toBuilder(), password).build()),
+                    password);
+        }
         return executeCommand(command, AdminRequest.newBuilder());
     }
 

@@ -12,7 +12,6 @@ import io.shardfence.protocol.Users;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.CheckReply;
-import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.ErrorReply;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.StartCommand;
@@ -55,7 +54,7 @@ record AdminHandlers(ClusterClient client, Supplier<List<WaitingGroup>> waitingG
                 && httpRequest.caller().principal() == null) {
             throw new InvalidInputException(
                     "this cluster has no credentials_directory, so it accepts everyone and has no users; create it with `shardfence init`");
-        } else if (lacksPassword(request.getCommand())) {
+        } else if (Users.lacksPassword(request.getCommand())) {
             return sendWithNewPassword(request, timeoutMs);
         } else if (variants.get(0).changesState()) {
             return sendRequest(request, timeoutMs, Runnable::run);
@@ -89,17 +88,11 @@ record AdminHandlers(ClusterClient client, Supplier<List<WaitingGroup>> waitingG
         client.sendAdminRequest(hashed.build(), timeoutMs, reply::complete);
         return reply.thenCompose(result -> {
             AdminReply.Builder shown = result.toBuilder();
-            if (Outcomes.getOutcome(result).getStatus() == OutcomeStatus.OUTCOME_STATUS_OK) {
-                shown.getCommandBuilder().setPassword(password);
+            if (result.hasCommand()) {
+                shown.setCommand(Users.addPassword(result.getCommand(), password));
             }
             return encodeReply(request, shown.build(), Runnable::run);
         });
-    }
-
-    private static boolean lacksPassword(Command command) {
-        return (command.hasAddUser() && command.getAddUser().getPasswordSha256().isEmpty())
-                || (command.hasRotateUser()
-                        && command.getRotateUser().getPasswordSha256().isEmpty());
     }
 
     private CompletableFuture<Response> encodeReply(AdminRequest request, AdminReply reply, Executor encoder) {

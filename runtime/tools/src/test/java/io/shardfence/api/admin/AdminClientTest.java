@@ -12,10 +12,13 @@ import io.shardfence.config.ClusterFileBuilder;
 import io.shardfence.config.NodeEntry;
 import io.shardfence.httpapi.Json;
 import io.shardfence.protocol.Defaults;
+import io.shardfence.protocol.Users;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CommandReply;
 import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.RotateUserCommand;
 import io.shardfence.protocol.wire.StepDownRequest;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -89,6 +92,35 @@ class AdminClientTest {
                         .map(request -> request.body().get("invocation"))
                         .distinct())
                 .hasSize(1);
+    }
+
+    @Test
+    void everyAttemptOfARotationSetsThePasswordThatTheReplyHas() throws IOException {
+        startCoordinator(0, request -> requests.size() < 3 ? NO_LEADER : OK);
+
+        CommandReply reply = admin.executeCommand(Command.newBuilder()
+                .setId("a")
+                .setRotateUser(RotateUserCommand.newBuilder().setName("ada"))
+                .build());
+
+        assertThat(requests)
+                .hasSize(3)
+                .extracting(request -> request.body().get("password_sha256"))
+                .containsOnly(Users.hashPassword(reply.getPassword().getBytes(UTF_8)));
+    }
+
+    @Test
+    void rotationWithAnUnknownOutcomeReturnsItsPassword() throws IOException {
+        startCoordinator(0, request -> NO_LEADER);
+
+        CommandReply reply = admin.withTimeout(Duration.ofMillis(100))
+                .executeCommand(Command.newBuilder()
+                        .setId("a")
+                        .setRotateUser(RotateUserCommand.newBuilder().setName("ada"))
+                        .build());
+
+        assertThat(reply.getOutcome().getStatus()).isEqualTo(OutcomeStatus.OUTCOME_STATUS_RETRYABLE);
+        assertThat(reply.getPassword()).hasSize(64);
     }
 
     @Test
