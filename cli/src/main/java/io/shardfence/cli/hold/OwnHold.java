@@ -37,8 +37,9 @@ public final class OwnHold implements AutoCloseable {
     public void placeHold() {
         CommandReply reply = admin.stop(stopId, stop);
         stopRecorded = isRecorded(reply.getOutcome());
-        // A refusal that is definite but not recorded, such as of the token, means that no attempt placed the hold.
-        released = !stopRecorded && reply.getOutcome().getStatus() != OutcomeStatus.OUTCOME_STATUS_RETRYABLE;
+        // After a definite refusal, of the stop or of the token, there is no hold to release.
+        released = reply.getOutcome().getStatus() != OutcomeStatus.OUTCOME_STATUS_OK
+                && reply.getOutcome().getStatus() != OutcomeStatus.OUTCOME_STATUS_RETRYABLE;
         if (reply.getOutcome().getStatus() != OutcomeStatus.OUTCOME_STATUS_OK) {
             throw new AdminException(reply.getOutcome());
         } else if (!reply.getSafeToSnapshot()) {

@@ -109,8 +109,14 @@ public final class StatusCommand extends ClusterCommand {
     }
 
     private static String describeSnapshotSafety(StatusReply status) {
-        if (status.getHoldsList().stream().noneMatch(Hold::getAcknowledged)) {
+        List<Hold> stops =
+                status.getHoldsList().stream().filter(hold -> !hold.hasJob()).toList();
+        if (stops.isEmpty()) {
+            return "not safe to snapshot";
+        } else if (stops.stream().anyMatch(hold -> !hold.getAcknowledged() || hold.hasUnsafeReason())) {
             return "not yet safe to snapshot";
+        } else if (stops.stream().anyMatch(hold -> hold.getVolumeSnapshots().hasProblem())) {
+            return "in effect, but volume snapshots may not fit together";
         }
         return status.getServingShardCount() < status.getShardCount()
                 ? "in effect, but not every shard can serve a snapshot"

@@ -16,8 +16,15 @@ public final class HoldText {
             text.add(Text.escapeUnprintable("  " + hold.getName() + ": placed "
                     + Durations.formatMillis((nowUs - hold.getSinceUs()) / 1_000) + " ago"
                     + (hold.getCaller().isEmpty() ? "" : " by " + hold.getCaller())
-                    + (hold.getAcknowledged() ? "" : ", still draining or awaiting the witness shards")
+                    + (hold.getAcknowledged() || hold.hasUnsafeReason() ? "" : ", not yet acknowledged")
                     + (hold.getReason().isEmpty() ? "" : " (" + hold.getReason() + ")")));
+            if (hold.hasUnsafeReason()) {
+                text.add("    not safe: " + Text.escapeUnprintable(hold.getUnsafeReason()));
+            }
+            if (hold.getVolumeSnapshots().hasProblem()) {
+                text.add("    volumes: "
+                        + Text.escapeUnprintable(hold.getVolumeSnapshots().getProblem()));
+            }
             text.add("    release: " + commandFormatter.apply(formatReleaseArguments(hold.getStopId())));
         }
         return text.toString();

@@ -104,7 +104,7 @@ final class SnapshotStream {
             return;
         }
         List<Hold> stops = status.getHoldsList().stream()
-                .filter(hold -> hold.getAcknowledged() && isAcknowledged(hold, statusBefore))
+                .filter(hold -> isInEffect(hold) && isAcknowledged(hold, statusBefore))
                 .toList();
         if (stops.isEmpty()) {
             env.tracer().hitProbe(ClientProbe.STOP_RELEASED_DURING_SNAPSHOT_CUT);
@@ -162,7 +162,7 @@ final class SnapshotStream {
         readStatusUntil(env.scheduler().getNowMs() + timeoutMs, callback);
     }
 
-    /** A new leader shows no stop as acknowledged until the witness shards have accepted it, which says nothing about a release. */
+    /** A new leader cannot confirm a stop until the witness shards have accepted it, which says nothing about a release. */
     private void readStatusUntil(long deadlineMs, Consumer<StatusReply> callback) {
         statusReads.readStatus(timeoutMs, reply -> {
             StatusReply status = reply.getStatus();
@@ -182,17 +182,21 @@ final class SnapshotStream {
         });
     }
 
+    private static boolean isInEffect(Hold hold) {
+        return hold.getAcknowledged() && !hold.getAwaitsWitnesses();
+    }
+
     /** A rollback of the coordinators lets a later stop have the same id, but not the same time. */
     private static boolean isAcknowledged(Hold stop, StatusReply status) {
         return status.getHoldsList().stream()
-                .anyMatch(hold -> hold.getAcknowledged()
+                .anyMatch(hold -> isInEffect(hold)
                         && hold.getStopId().equals(stop.getStopId())
                         && hold.getSinceUs() == stop.getSinceUs());
     }
 
     private static List<String> getAcknowledgedStopIds(StatusReply status) {
         return status.getHoldsList().stream()
-                .filter(Hold::getAcknowledged)
+                .filter(SnapshotStream::isInEffect)
                 .map(Hold::getStopId)
                 .toList();
     }

@@ -4,7 +4,6 @@ import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.wire.Blocker;
 import io.shardfence.protocol.wire.Command;
-import io.shardfence.protocol.wire.Hold;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import java.util.EnumSet;
@@ -41,16 +40,6 @@ public record WitnessProgress(LeaderContext context) {
         }
         return context.rules().isWitnessQuorum(acceptedCount, getShards().size())
                 && !context.state().isRolledBack();
-    }
-
-    /** Returns {@code hold} as an operator may see it. */
-    public Hold describeHold(Hold hold) {
-        return hold.getAcknowledged() && !isWitnessed(hold.getSinceUs())
-                ? hold.toBuilder()
-                        .clearAcknowledged()
-                        .setAwaitsWitnesses(!context.state().isRolledBack())
-                        .build()
-                : hold;
     }
 
     /** Says which shards {@link #isWitnessed} waits for. */

@@ -9,6 +9,7 @@ import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.context.OperationRates;
 import io.shardfence.coordinator.context.Proposer;
 import io.shardfence.coordinator.context.QueryTask;
+import io.shardfence.coordinator.context.StopProgress;
 import io.shardfence.coordinator.job.CapacityCheck;
 import io.shardfence.coordinator.job.JobDrivers;
 import io.shardfence.coordinator.monitor.HealthProber;
@@ -95,6 +96,8 @@ public final class Leader implements StateListener {
     private final StopGrace stopGrace;
     private final HoldExpiry holdExpiry;
     private final SnapshotWindowDriver windows;
+    private final StopProgress stops;
+    private final RecordedCommands recordedCommands;
     private final HealthQueries health;
     private final QueryHandler queries;
     private final DeferredTask advanceTask;
@@ -148,7 +151,9 @@ public final class Leader implements StateListener {
         holdExpiry = new HoldExpiry(context, proposer);
         windows = new SnapshotWindowDriver(context, proposer);
         repositoryJobs = new RepositoryJobs(context, proposer);
-        commands = new CommandHandler(context, proposer, directives, moves, capacity, removals, repositoryJobs);
+        stops = new StopProgress(context);
+        commands = new CommandHandler(context, proposer, directives, moves, capacity, removals, repositoryJobs, stops);
+        recordedCommands = new RecordedCommands(context, proposer, commands, windows, stops);
         stopGrace = new StopGrace(context, moves, commands::submitCall);
         JobQueries jobQueries = new JobQueries(context, jobs, capacity, removals, repositoryJobs);
         health = new HealthQueries(context, prober);
@@ -169,7 +174,8 @@ public final class Leader implements StateListener {
                                 chunkRepair,
                                 replicaProgress,
                                 replicaRepair),
-                        jobQueries),
+                        jobQueries,
+                        stops),
                 jobQueries,
                 loads);
         advanceTask = new DeferredTask(context.env().scheduler(), this::advanceJobsAndBalancer);
@@ -202,6 +208,7 @@ public final class Leader implements StateListener {
         topologyPublisher.close();
         directives.close();
         commands.close();
+        recordedCommands.close();
         repositoryJobs.close();
     }
 
@@ -254,7 +261,11 @@ public final class Leader implements StateListener {
                             Queries.isRestartCheck(request),
                             probed -> answerQuery(call, () -> health.createCheckTask(request, probed)));
         }
-        answerQuery(call, () -> queries.createTask(request));
+        if (request.hasOutcome()) {
+            confirmLeadership(call, () -> recordedCommands.answerOutcomeQuery(call));
+        } else {
+            answerQuery(call, () -> queries.createTask(request));
+        }
         return true;
     }
 
@@ -284,9 +295,13 @@ public final class Leader implements StateListener {
     }
 
     private void answerQuery(AdminCall call, Supplier<QueryTask> task) {
+        confirmLeadership(call, () -> call.answerInSteps(task.get()));
+    }
+
+    private void confirmLeadership(AdminCall call, Runnable onConfirmed) {
         context.rules()
                 .answerQuery(
-                        () -> call.answerInSteps(task.get()),
+                        onConfirmed,
                         answer -> context.replica().confirmRead(confirmed -> {
                             // An unconfirmed read means that the leadership has ended, and the router then offers the
                             // call again.
@@ -427,6 +442,8 @@ public final class Leader implements StateListener {
         repositoryJobs.onTick();
         windows.onTick();
         commands.answerCleanedCalls();
+        stops.onTick();
+        recordedCommands.onTick();
         proposer.logTimeIfNeeded();
         directives.onTick();
         proposer.flushActions();

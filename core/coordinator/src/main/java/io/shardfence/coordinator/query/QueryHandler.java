@@ -2,12 +2,10 @@ package io.shardfence.coordinator.query;
 
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.context.QueryTask;
-import io.shardfence.coordinator.context.WitnessProgress;
 import io.shardfence.coordinator.move.ShardLoads;
 import io.shardfence.coordinator.placement.NodePlanTask;
 import io.shardfence.coordinator.state.ChunkMap;
 import io.shardfence.coordinator.state.ClusterState;
-import io.shardfence.coordinator.state.CommandActions;
 import io.shardfence.coordinator.state.OrderedRecords;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.Outcomes;
@@ -80,7 +78,6 @@ public final class QueryHandler {
                 () -> state.recovery.isUnfinished()
                         ? createRollbackError()
                         : reply.setMap(listChunks(request.getMap()));
-            case OUTCOME -> () -> findOutcome(request.getOutcome().getId());
             case AUDIT ->
                 new AuditFilter(
                         request.getAudit(),
@@ -95,6 +92,7 @@ public final class QueryHandler {
                 () -> reply.setTimeline(TimelineReply.newBuilder().addAllEvents(state.timeline.getEvents()));
             case TOPOLOGY -> () -> reply.setTopology(state.getTopology()).setMapVersion(state.getMapVersion());
             case COMMAND,
+                    OUTCOME,
                     STEP_DOWN,
                     RECOVER_COORDINATORS,
                     ROUTE_PAGE,
@@ -130,24 +128,6 @@ public final class QueryHandler {
 
     private static AdminReply.Builder createRollbackError() {
         return AdminReply.newBuilder().setError(Outcomes.createRetryable(ClusterState.ROLLBACK_REASON));
-    }
-
-    private AdminReply.Builder findOutcome(String id) {
-        AuditRecord record = context.state().findCommand(id);
-        if (record == null) {
-            return context.state().isRolledBack()
-                    ? createRollbackError()
-                    : createNotFound("no command with id " + id + " is recorded");
-        }
-        WitnessProgress witnesses = context.getWitnesses();
-        boolean awaitsWitnesses = WitnessProgress.needsWitnesses(record.getCommand(), record.getOutcome())
-                && !witnesses.isWitnessed(record.getTimeUs());
-        return AdminReply.newBuilder()
-                .setCommand(
-                        awaitsWitnesses
-                                ? CommandActions.createUnrecordedReply(
-                                        record.getCommand(), witnesses.createRetryable(record.getTimeUs()))
-                                : context.state().commands.createReply(record, true));
     }
 
     private static QueryTask listRecords(

@@ -4,6 +4,7 @@ import io.shardfence.coordinator.context.DailySchedule;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.context.QueryTask;
 import io.shardfence.coordinator.context.ServerStates;
+import io.shardfence.coordinator.context.StopProgress;
 import io.shardfence.coordinator.move.AbortConfirmations;
 import io.shardfence.coordinator.move.DirectiveSender;
 import io.shardfence.coordinator.move.MoveTracker;
@@ -53,9 +54,9 @@ public record StatusQueries(
         MoveTracker moves,
         DirectiveSender directives,
         BalancerQueries balancerQueries,
-        JobQueries jobs) {
+        JobQueries jobs,
+        StopProgress stops) {
     private static final int MAX_WAITING_GROUP_COUNT = 1000;
-    private static final int MAX_NAMED_SHARD_COUNT = 10;
     private static final int MOVES_PER_STEP = 1_024;
     /** A century, which keeps the time within the range of every client's dates. */
     private static final long MAX_RELEASE_DELAY_MS = 100L * 365 * 86_400_000;
@@ -68,9 +69,8 @@ public record StatusQueries(
                 .setLeader(getNodeName(context.env().nodeId()))
                 .setTerm(context.term())
                 .setMapVersion(state.getMapVersion())
-                .addAllHolds(HoldLists.limitDetails(state.getHolds().stream()
-                        .map(context.getWitnesses()::describeHold)
-                        .toList()))
+                .addAllHolds(HoldLists.limitDetails(
+                        state.getHolds().stream().map(stops::describeHold).toList()))
                 .addAllWitnessShards(context.getWitnesses().getShards())
                 .setTimeUs(context.getNowUs())
                 .setChunkCount(state.getTopology().getChunkCount())
@@ -265,17 +265,9 @@ public record StatusQueries(
         if (holds.stream().anyMatch(Hold::getAcknowledged)) {
             return "stopped by " + holds.size() + (holds.size() == 1 ? " hold" : " holds");
         }
-        if (!context.state().holds.isDraining(holds.get(0).getStopId())) {
-            return "a stop is "
-                    + context.getWitnesses().explainWait(holds.get(0).getSinceUs());
-        }
-        List<Integer> shards = context.state().holds.getBlockers(holds.get(0).getStopId()).stream()
-                .flatMap(blocker -> blocker.getShardsList().stream())
-                .distinct()
-                .sorted()
-                .limit(MAX_NAMED_SHARD_COUNT)
-                .toList();
-        return "a stop is still draining the committed moves of shards " + shards;
+        return stops.findWait(context.state().getHolds().get(0))
+                .map(wait -> "a stop is " + wait)
+                .orElseThrow();
     }
 
     private Optional<String> explainIdleness(StatusReply.Builder status) {

@@ -293,6 +293,7 @@ public final class ClusterState implements CoordinatorView {
             case SPLIT -> ActionResult.of(splits.splitChunks(action.getSplit()));
             case RECORD_TIME -> {
                 discardedCoordinators.addUnmatched(action.getUnmatchedCoordinatorsList());
+                holds.markFinished(action.getFinishedStopIdsList());
                 yield ActionResult.of(holds.recordAges(action.getHoldAgesList()));
             }
             case CLOSE_MOVE -> ActionResult.of(moves.closeMove(action.getCloseMove()));

@@ -15,9 +15,11 @@ import io.shardfence.protocol.wire.VolumeSnapshots;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,7 @@ public final class HoldActions {
     private final StateContext context;
     private final Map<String, Hold> holdsByStopId = new LinkedHashMap<>();
     private final Map<String, HoldAge> agesByStopId = new LinkedHashMap<>();
+    private final Set<String> finishedStopIds = new LinkedHashSet<>();
     private final Map<String, Drain> drainsByCommandId = new LinkedHashMap<>();
 
     /** No move in its scope can commit once a drain has begun, so {@code awaitedMoveIds} only shrinks. */
@@ -44,6 +47,7 @@ public final class HoldActions {
         this.context = context;
         checkpoint.getHoldsList().forEach(hold -> holdsByStopId.put(hold.getStopId(), hold));
         checkpoint.getHoldAgesList().forEach(age -> agesByStopId.put(age.getStopId(), age));
+        finishedStopIds.addAll(checkpoint.getFinishedStopIdsList());
         for (DrainRecord record : checkpoint.getDrainsList()) {
             LongSet awaited = new LongLinkedOpenHashSet(record.getAwaitedMoveIdsList());
             drainsByCommandId.put(
@@ -52,7 +56,10 @@ public final class HoldActions {
     }
 
     void saveCheckpoint(CoordinatorCheckpoint.Builder checkpoint) {
-        checkpoint.addAllHolds(holdsByStopId.values()).addAllHoldAges(agesByStopId.values());
+        checkpoint
+                .addAllHolds(holdsByStopId.values())
+                .addAllHoldAges(agesByStopId.values())
+                .addAllFinishedStopIds(finishedStopIds);
         for (Drain drain : drainsByCommandId.values()) {
             checkpoint.addDrains(DrainRecord.newBuilder()
                     .setCommandId(drain.commandId())
@@ -117,6 +124,15 @@ public final class HoldActions {
         return true;
     }
 
+    /** Returns whether the hold is in place, and some leader has logged that its stop waits for nothing. */
+    public boolean isFinished(String stopId) {
+        return finishedStopIds.contains(stopId);
+    }
+
+    void markFinished(List<String> stopIds) {
+        stopIds.stream().filter(this::hasHold).forEach(finishedStopIds::add);
+    }
+
     int getDrainCount() {
         return drainsByCommandId.size();
     }
@@ -174,6 +190,7 @@ public final class HoldActions {
         for (String stopId : released) {
             holdsByStopId.remove(stopId);
             agesByStopId.remove(stopId);
+            finishedStopIds.remove(stopId);
             if (drainsByCommandId.remove(stopId) != null) {
                 context.tracer.hitProbe(CoordinatorProbe.START_REJECTS_DRAINING_STOP);
                 state.commands.endDrain(

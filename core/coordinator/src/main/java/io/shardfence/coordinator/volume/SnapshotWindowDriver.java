@@ -4,6 +4,7 @@ import io.shardfence.coordinator.context.AdminCall;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.context.Proposer;
 import io.shardfence.coordinator.context.QueryTask;
+import io.shardfence.coordinator.context.StopProgress;
 import io.shardfence.coordinator.state.VolumeActions;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.wire.AdminReply;
@@ -210,8 +211,7 @@ public final class SnapshotWindowDriver {
                     .setOpenForStop(hold.getStopId())
                     .setCoordinatorsSettled(context.replica().hasTargetMembers()));
             return;
-        } else if (!hold.getVolumeSnapshots().getReady()
-                && !hold.getVolumeSnapshots().hasProblem()) {
+        } else if (StopProgress.awaitsMarkers(hold)) {
             return;
         }
         heldReplies.remove(call);

@@ -4,8 +4,10 @@ import io.shardfence.httpapi.HttpApi;
 
 /** How long a node works on a request before it answers {@code retryable}. */
 final class RequestTimeouts {
-    /** Below the promised bound, so that the reply also arrives within it. */
-    private static final int MAX_TIMEOUT_MS = HttpApi.MAX_TIMEOUT_MS - 250;
+    /** The caller's clock includes the time before the handler runs and after its timer is due, which overload extends to seconds. */
+    private static final int REPLY_MARGIN_MS = 3_000;
+
+    private static final int MAX_TIMEOUT_MS = HttpApi.MAX_TIMEOUT_MS - REPLY_MARGIN_MS;
 
     private static final int DEFAULT_QUERY_TIMEOUT_MS = 5_000;
 

@@ -40,10 +40,14 @@ export function assessAvailability(status) {
     : { severity: 'ok', label: 'Available', detail: 'Every shard serves, and every replica is usable.' };
 }
 
-/** @param {Reply} status @param {Reply[]} holds @returns {Verdict} whether one of `holds` makes snapshots safe */
+/** @param {Reply} status @param {Reply[]} holds @returns {Verdict} whether the caller of each of `holds` may take snapshots */
 export function assessSnapshots(status, holds) {
-  if (!holds.length) return { severity: 'neutral', label: 'Not safe', detail: 'No stop is in effect. Run "shardfence stop" first.' };
-  if (!holds.some((hold) => hold.acknowledged)) return { severity: 'warning', label: 'Not yet safe', detail: 'The stop is still draining committed moves.' };
+  const stops = holds.filter((hold) => !hold.job);
+  if (!stops.length) return { severity: 'neutral', label: 'Not safe', detail: 'No stop is in effect. Run "shardfence stop" first.' };
+  const unsafe = stops.find((hold) => !hold.acknowledged || hold.unsafe_reason);
+  if (unsafe) return { severity: 'warning', label: 'Not yet safe', detail: `Hold ${unsafe.name}: ${unsafe.unsafe_reason ?? 'the stop is not yet acknowledged'}.` };
+  const problem = stops.map((hold) => hold.volume_snapshots?.problem).find(Boolean);
+  if (problem) return { severity: 'warning', label: 'Not safe for volumes', detail: `The volumes may not fit together, because ${problem}.` };
   return status.serving_shard_count < status.shard_count
     ? { severity: 'warning', label: 'Not every shard serves', detail: `A stop is in effect, but only ${status.serving_shard_count} of ${status.shard_count} shards can serve a snapshot.` }
     : { severity: 'ok', label: 'Safe', detail: 'No chunk changes its owner until every hold is released.' };
