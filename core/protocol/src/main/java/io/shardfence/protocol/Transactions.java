@@ -111,6 +111,23 @@ public final class Transactions {
                 : null;
     }
 
+    /**
+     * Describes the first step that would store a row with a wrong checksum, or returns null. Every replica that read such a row
+     * would count as damaged.
+     */
+    public static @Nullable String findChecksumViolation(Transaction transaction) {
+        for (int index = 0; index < transaction.getStepsCount(); index++) {
+            Step step = transaction.getSteps(index);
+            if (Steps.isWrite(step)
+                    && step.getKind() != OperationKind.OPERATION_KIND_DELETE
+                    && !step.hasIncrement()
+                    && step.getChecksum() != RowChecksums.computeChecksum(step.getKey(), step.getValue())) {
+                return "the checksum of step " + index + " is not RowChecksums.computeChecksum(key, value)";
+            }
+        }
+        return null;
+    }
+
     public static int countReadValues(Transaction transaction) {
         return transaction.getStepsCount() == 0
                 ? 0

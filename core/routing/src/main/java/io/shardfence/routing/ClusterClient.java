@@ -189,15 +189,20 @@ public final class ClusterClient implements Endpoint {
         return startOperation(caller, kind, key, value, 0, timeoutMs, callback);
     }
 
-    /** As {@link #execute}, but the operation is cancelled from the moment at which {@code isCancelled} returns true. */
+    /**
+     * As {@link #execute}, but the operation is cancelled from the moment at which {@code isCancelled} returns true. Unless
+     * {@code maxValueBytes} is 0, a longer result is {@link DataResult#NO_REPLY_SPACE}, and the operation has no effect.
+     */
     public void executeUnlessCancelled(
             OperationKind kind,
             ByteString key,
             ByteString value,
+            int maxValueBytes,
             long timeoutMs,
             BooleanSupplier isCancelled,
             Consumer<DataResult> callback) {
-        var unused = operations.execute(defaultCaller, kind, key, value, 0, timeoutMs, isCancelled, callback);
+        var unused =
+                operations.execute(defaultCaller, kind, key, value, maxValueBytes, timeoutMs, isCancelled, callback);
     }
 
     /**

@@ -93,7 +93,8 @@ class AbandonedWriteTest {
         List<DataResult> results = new ArrayList<>();
         AtomicBoolean isCancelled = new AtomicBoolean();
         router.client()
-                .executeUnlessCancelled(OPERATION_KIND_DELETE, KEY, VALUE, TIMEOUT_MS, isCancelled::get, results::add);
+                .executeUnlessCancelled(
+                        OPERATION_KIND_DELETE, KEY, VALUE, 0, TIMEOUT_MS, isCancelled::get, results::add);
         simulation.waitUntil("the DELETE was sent", () -> !delayedDeliveries.isEmpty());
         isCancelled.set(true);
 

@@ -15,12 +15,18 @@ import java.util.function.Consumer;
 final class OrderedWrites {
     private static final long MAX_WAITING_BYTES = 64 << 20;
     private static final int WRITE_OVERHEAD_BYTES = 1 << 10;
+    /**
+     * A server reserves the largest possible reply of each write that returns a value, which without a limit allows 31 at a time. So
+     * such writes are sent with this limit while results are small, and one that exceeds it, and so has no effect, is sent again.
+     */
+    private static final int SMALL_RESULT_BYTES = 16 << 10;
 
     private final Scheduler scheduler;
     private final Sender sender;
     private final ArrayDeque<Write> released = new ArrayDeque<>();
     private final KeyQueues<Write> queues = new KeyQueues<>(released::add);
     private long waitingBytes;
+    private boolean expectsLargeResult;
 
     /** Keeps unconditional SETs in order by itself, and never calls back within the call. */
     interface Sender {
@@ -28,6 +34,7 @@ final class OrderedWrites {
                 OperationKind kind,
                 ByteString key,
                 ByteString value,
+                int maxValueBytes,
                 long timeoutMs,
                 BooleanSupplier isCancelled,
                 Consumer<DataResult> callback);
@@ -37,6 +44,7 @@ final class OrderedWrites {
             OperationKind kind,
             ByteString key,
             ByteString value,
+            boolean returnsValue,
             long deadlineMs,
             BooleanSupplier isCancelled,
             Consumer<DataResult> callback) {
@@ -65,6 +73,7 @@ final class OrderedWrites {
             Sharing sharing,
             List<ByteString> keys,
             ByteString value,
+            boolean returnsValue,
             long timeoutMs,
             BooleanSupplier isCancelled,
             Consumer<DataResult> callback) {
@@ -73,8 +82,8 @@ final class OrderedWrites {
             callback.accept(new DataResult(DataResult.Status.OVERLOADED, ByteString.EMPTY, reason));
             return;
         }
-        Request request =
-                new Request(kind, keys.get(0), value, scheduler.getNowMs() + timeoutMs, isCancelled, callback);
+        Request request = new Request(
+                kind, keys.get(0), value, returnsValue, scheduler.getNowMs() + timeoutMs, isCancelled, callback);
         waitingBytes += request.getByteCount();
         queues.addOperation(new Write(sharing, keys, request));
         startReleasedWrites();
@@ -90,13 +99,32 @@ final class OrderedWrites {
                 String reason = "an earlier write of the key was pending until the timeout";
                 finishWrite(write, new DataResult(DataResult.Status.UNAVAILABLE, ByteString.EMPTY, reason));
             } else {
-                sender.execute(
-                        request.kind(), request.key(), request.value(), timeoutMs, request.isCancelled(), result -> {
-                            finishWrite(write, result);
-                            startReleasedWrites();
-                        });
+                sendWrite(write, request.returnsValue() && !expectsLargeResult ? SMALL_RESULT_BYTES : 0, timeoutMs);
             }
         }
+    }
+
+    private void sendWrite(Write write, int maxValueBytes, long timeoutMs) {
+        Request request = write.request;
+        sender.execute(
+                request.kind(),
+                request.key(),
+                request.value(),
+                maxValueBytes,
+                timeoutMs,
+                request.isCancelled(),
+                result -> {
+                    boolean lacksReplySpace = result.equals(DataResult.NO_REPLY_SPACE);
+                    if (request.returnsValue()) {
+                        expectsLargeResult = lacksReplySpace || result.value().size() > SMALL_RESULT_BYTES;
+                    }
+                    if (lacksReplySpace) {
+                        sendWrite(write, 0, Math.max(0, request.deadlineMs() - scheduler.getNowMs()));
+                    } else {
+                        finishWrite(write, result);
+                        startReleasedWrites();
+                    }
+                });
     }
 
     private void finishWrite(Write write, DataResult result) {

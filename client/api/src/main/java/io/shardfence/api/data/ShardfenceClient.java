@@ -16,7 +16,6 @@ import io.shardfence.protocol.wire.AppliedEntry;
 import io.shardfence.protocol.wire.BackupQuery;
 import io.shardfence.protocol.wire.CheckEntries;
 import io.shardfence.protocol.wire.ChunkRange;
-import io.shardfence.protocol.wire.KeyWatch;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
@@ -30,6 +29,7 @@ import io.shardfence.protocol.wire.ShardQueryReply;
 import io.shardfence.protocol.wire.Step;
 import io.shardfence.protocol.wire.TakeCut;
 import io.shardfence.protocol.wire.Topology;
+import io.shardfence.protocol.wire.Transaction;
 import io.shardfence.routing.ClusterClient;
 import io.shardfence.routing.ClusterCut;
 import io.shardfence.routing.KeyQueues.Sharing;
@@ -155,6 +155,7 @@ public final class ShardfenceClient implements AutoCloseable {
                 Sharing.SETS,
                 List.of(ByteString.copyFrom(key)),
                 ByteString.copyFrom(value),
+                false,
                 pending -> pending.thenAccept(ShardfenceClient::requireDefinite));
     }
 
@@ -213,7 +214,10 @@ public final class ShardfenceClient implements AutoCloseable {
 
     /** Completes with whether all conditions of {@code batch} held, so that it was applied. Keys with different tags are INVALID. */
     public CompletableFuture<Boolean> write(WriteBatch batch) {
-        return writeBatch(batch, List.of());
+        TagTransaction transaction = new TagTransaction(batch.listSteps());
+        return transaction.steps().isEmpty()
+                ? CompletableFuture.completedFuture(true)
+                : writeBatch(transaction, () -> {});
     }
 
     /** Reads keys of one {@code {tag}} at one instant. Other keys, or more than 4 MiB of values, are INVALID. */
@@ -259,12 +263,19 @@ public final class ShardfenceClient implements AutoCloseable {
 
     /** As {@link #write}, with the further condition of {@link #setIfUnchanged} for every watched key. */
     public CompletableFuture<Boolean> writeIfUnchanged(Watch watch, WriteBatch batch) {
-        return writeBatch(batch, watch.keys);
+        TagTransaction transaction = new TagTransaction(batch.listSteps(), watch.keys);
+        if (transaction.steps().isEmpty()) {
+            return writeBatch(transaction, () -> {});
+        }
+        return watch.isConsumed.getAndSet(true)
+                ? CompletableFuture.completedFuture(false)
+                : writeBatch(transaction, () -> watch.isConsumed.set(false));
     }
 
     /**
      * Writes the first watched key unless one may have been written since {@code watch}, and completes with whether it did. A failover or a move
-     * also gives false. At most one write succeeds with each watch.
+     * also gives false. At most one write succeeds with each watch, whichever keys it writes: the result is false while an earlier
+     * write with {@code watch} is pending, and once one has succeeded, was cancelled or has ended as UNKNOWN.
      */
     public CompletableFuture<Boolean> setIfUnchanged(Watch watch, byte[] value) {
         return writeIfUnchanged(watch, new WriteBatch().set(watch.getFirstKey().toByteArray(), value));
@@ -297,12 +308,18 @@ public final class ShardfenceClient implements AutoCloseable {
             return CompletableFuture.completedFuture(DataResult.createFailure(
                     Status.INVALID, kind + " exists only in the logs of release 0.6.2 and earlier"));
         }
+        Transaction transaction =
+                kind == OperationKind.OPERATION_KIND_TRANSACTION ? Transactions.parseTransaction(value) : null;
+        String violation = transaction == null ? null : Transactions.findChecksumViolation(transaction);
+        if (violation != null) {
+            return CompletableFuture.completedFuture(DataResult.createFailure(Status.INVALID, violation));
+        }
         return submitOperation(
                 kind,
                 key.size() + value.size(),
                 Function.identity(),
                 (isCancelled, callback) ->
-                        client.executeUnlessCancelled(kind, key, value, timeoutMs, isCancelled, callback));
+                        client.executeUnlessCancelled(kind, key, value, 0, timeoutMs, isCancelled, callback));
     }
 
     /** Reads the chunk indexes that {@code shard} itself says it owns, ascending and merged. */
@@ -455,6 +472,7 @@ public final class ShardfenceClient implements AutoCloseable {
                 Sharing.NONE,
                 List.of(ByteString.copyFrom(key)),
                 value,
+                false,
                 pending -> pending.thenApply(ShardfenceClient::requireDefinite));
     }
 
@@ -471,12 +489,12 @@ public final class ShardfenceClient implements AutoCloseable {
                 result -> decoder.apply(transaction.getStepResults(result).get(0)));
     }
 
-    private CompletableFuture<Boolean> writeBatch(WriteBatch batch, List<KeyWatch> watches) {
-        TagTransaction transaction = new TagTransaction(batch.listSteps(), watches);
-        if (transaction.steps().isEmpty() && watches.isEmpty()) {
-            return CompletableFuture.completedFuture(true);
-        }
+    /** Runs {@code onNotApplied} before the future completes, if the batch has certainly had no effect. */
+    private CompletableFuture<Boolean> writeBatch(TagTransaction transaction, Runnable onNotApplied) {
         return runTransaction(transaction, Sharing.NONE, result -> {
+            if (result.status() != Status.OK && result.status() != Status.UNKNOWN) {
+                onNotApplied.run();
+            }
             if (result.equals(TagTransaction.WATCH_FAILED)) {
                 return false;
             }
@@ -492,6 +510,7 @@ public final class ShardfenceClient implements AutoCloseable {
                 sharing,
                 transaction.listKeys(),
                 transaction.encodeValue(),
+                transaction.returnsValue(),
                 pending -> pending.thenApply(decoder));
     }
 
@@ -521,13 +540,14 @@ public final class ShardfenceClient implements AutoCloseable {
             Sharing sharing,
             List<ByteString> keys,
             ByteString value,
+            boolean returnsValue,
             Function<CompletableFuture<DataResult>, CompletableFuture<T>> decoder) {
         return submitOperation(
                 kind,
                 keys.get(0).size() + value.size(),
                 decoder,
                 (isCancelled, callback) ->
-                        writes.addWrite(kind, sharing, keys, value, timeoutMs, isCancelled, callback));
+                        writes.addWrite(kind, sharing, keys, value, returnsValue, timeoutMs, isCancelled, callback));
     }
 
     /** {@code starter} gets a condition that holds once the returned future is done, whoever has completed it. */

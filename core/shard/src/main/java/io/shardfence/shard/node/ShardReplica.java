@@ -147,7 +147,8 @@ final class ShardReplica implements StateMachine {
                 markDamaged("the scrub has found its rows wrong");
                 return false;
             }
-            preparation = new EntryPreparation(entry, state, replica);
+            preparation =
+                    new EntryPreparation(entry, state, replica, server.replies().getPrefetchBudget());
         }
         ShardEntry next = preparation.getEntry();
         return preparation.isReady()
@@ -201,6 +202,7 @@ final class ShardReplica implements StateMachine {
                 throw new IllegalStateException(
                         "entry " + index + " of shard " + state.getShard() + " has no known action");
         };
+        prepared.releaseRows();
         if (accepted && (entry.hasWrites() || entry.getLoadStep().getCommittedCopyId() != 0)) {
             cuts.recordWrite(index);
         }
@@ -269,7 +271,6 @@ final class ShardReplica implements StateMachine {
         resignLeadership();
         operations.close();
         queries.close();
-        preparation = null;
         abortStoreReads();
         incomingCopies.close();
         surplusRows.close();
@@ -527,6 +528,10 @@ final class ShardReplica implements StateMachine {
     }
 
     private void abortStoreReads() {
+        if (preparation != null) {
+            preparation.releaseRows();
+            preparation = null;
+        }
         operations.abortStoreReads();
         queries.abortStoreReads();
         snapshots.closeAll();

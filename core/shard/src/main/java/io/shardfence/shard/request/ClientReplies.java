@@ -12,9 +12,10 @@ import io.shardfence.protocol.wire.LatencySource;
 import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.Result;
 import io.shardfence.protocol.wire.ResultCode;
+import io.shardfence.shard.state.PrefetchBudget;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 
-/** Counts a server's unanswered operations, and sends their results in one message per client and turn. */
+/** Counts a server's unanswered operations, holds the limits that they share, and sends their results in one message per client and turn. */
 public final class ClientReplies {
     private static final int MAX_PENDING_COUNT = 32_768;
     private static final long MAX_PENDING_BYTES = 64 << 20;
@@ -35,6 +36,8 @@ public final class ClientReplies {
     private final LogicalClock clock;
     private final LateWriteGuard writeGuard;
     private final ReadScheduler readScheduler;
+    private final ReplyReservations reservations;
+    private final PrefetchBudget prefetchBudget = new PrefetchBudget();
 
     private int pendingCount;
     private long pendingBytes;
@@ -46,6 +49,7 @@ public final class ClientReplies {
         clock = new LogicalClock(env.random());
         writeGuard = new LateWriteGuard(this, env.tracer());
         readScheduler = new ReadScheduler(env);
+        reservations = new ReplyReservations(env);
     }
 
     public LogicalClock getClock() {
@@ -58,6 +62,14 @@ public final class ClientReplies {
 
     public ReadScheduler getReadScheduler() {
         return readScheduler;
+    }
+
+    public PrefetchBudget getPrefetchBudget() {
+        return prefetchBudget;
+    }
+
+    ReplyReservations getReservations() {
+        return reservations;
     }
 
     /** Counts the operation until it is answered, and returns whether the server is still within its limits. */
@@ -93,6 +105,7 @@ public final class ClientReplies {
         if (batch.byteCount >= MAX_REPLY_BYTES) {
             sendDataReply(pending.peer(), batches.remove(pending.peer()));
         }
+        reservations.releaseReply(pending);
     }
 
     void requestConfirmation(PendingOperation pending) {

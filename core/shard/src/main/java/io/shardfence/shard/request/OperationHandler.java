@@ -9,12 +9,14 @@ import io.shardfence.protocol.env.DeferredTask;
 import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.DataRequest;
+import io.shardfence.protocol.wire.KeyWatch;
 import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.Result;
 import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.ShardEntry;
+import io.shardfence.protocol.wire.Transaction;
 import io.shardfence.raft.Replica;
 import io.shardfence.shard.context.Proposals;
 import io.shardfence.shard.copy.CopySenders;
@@ -66,6 +68,8 @@ public final class OperationHandler {
     private List<PendingOperation> reads = new ArrayList<>();
     private List<PendingOperation> scheduledReads = new ArrayList<>();
     private List<PendingOperation> writes = new ArrayList<>();
+    /** Those of {@link #writes} that have a watch. */
+    private final List<WatchedWrite> watchedWrites = new ArrayList<>();
     /** When the first of {@link #writes} passed the guard. */
     private long firstPassTime;
 
@@ -91,7 +95,7 @@ public final class OperationHandler {
     public void handleOperation(PendingOperation pending) {
         Operation operation = pending.operation();
         if (UnknownFields.hasUnknownField(operation)
-                || WriteActions.hasUnknownRowField(operation)
+                || WriteActions.isBulkLoad(operation)
                 || operation.getKey().size() > Limits.MAX_KEY_BYTES
                 || operation.getValue().size() > Transactions.getMaxValueBytes(operation.getKind())
                 || (Transactions.isTransaction(operation.getKind()) && !Transactions.isValid(operation))) {
@@ -107,9 +111,31 @@ public final class OperationHandler {
                             pending,
                             createResult(ResultCode.RESULT_CODE_OVERLOADED)
                                     .setStorageCongested(isStoreUnavailable(operation)));
+        } else if (replica.isLeader() && ReplyReservations.needsReservation(operation)) {
+            dispatchWithReplySpace(pending);
         } else {
             dispatchOperation(pending);
         }
+    }
+
+    private void dispatchWithReplySpace(PendingOperation pending) {
+        // A sender that has set max_value_bytes takes NO_REPLY_SPACE for a recorded result, and would send a second
+        // write.
+        ResultCode timeoutCode = pending.operation().getMaxValueBytes() > 0
+                ? ResultCode.RESULT_CODE_OVERLOADED
+                : ResultCode.RESULT_CODE_NO_REPLY_SPACE;
+        server.replies()
+                .getReservations()
+                .reserveReply(
+                        pending,
+                        reserved -> {
+                            if (closed) {
+                                sendResult(reserved, ResultCode.RESULT_CODE_NOT_LEADER);
+                            } else {
+                                dispatchOperation(reserved);
+                            }
+                        },
+                        () -> sendResult(pending, timeoutCode));
     }
 
     /** Dispatches the waiting operations again, after a change of ownership, of a freeze or of leadership. */
@@ -240,7 +266,15 @@ public final class OperationHandler {
         // A sender adopts a map version at once, so a current version does not show that its caller still waited after
         // a move.
         long ownershipTime = ownershipTimes.getTime(row.chunk());
-        guard.admitWrite(pending, ownershipTime, (passed, passTime) -> addWrite(passed, term, passTime));
+        long loadStartTime = ownershipTimes.getLoadStartTime();
+        guard.admitWrite(pending, ownershipTime, (passed, passTime) -> {
+            if (ownershipTimes.getLoadStartTime() == loadStartTime) {
+                addWrite(passed, term, passTime);
+            } else {
+                // Its confirmation may date from before the load, whose rows do not queue behind it in the guard.
+                sendResult(passed, ResultCode.RESULT_CODE_UNCONFIRMED);
+            }
+        });
     }
 
     /**
@@ -265,17 +299,25 @@ public final class OperationHandler {
             enqueueOperation(pending);
             return;
         }
-        if (!WriteActions.isIntact(pending.operation())) {
+        if (!RowChecksums.isIntact(pending.operation())) {
             refuseDamagedOperation(pending);
+            return;
+        }
+        Transaction transaction = Transactions.decodeTransaction(pending.operation());
+        if (Transactions.findChecksumViolation(transaction) != null) {
+            // The operation is as its sender encoded it, so another attempt would have the same step.
+            sendResult(pending, ResultCode.RESULT_CODE_INVALID);
             return;
         }
         flush.request();
         if (writes.isEmpty()) {
             firstPassTime = passTime;
         }
+        if (transaction.getWatchesCount() > 0) {
+            watchedWrites.add(new WatchedWrite(writes.size(), transaction.getWatchesList()));
+        }
         writes.add(pending);
-        writeBytes +=
-                READ_VALUE_BYTES * Transactions.countReadValues(Transactions.decodeTransaction(pending.operation()));
+        writeBytes += READ_VALUE_BYTES * Transactions.countReadValues(transaction);
         writeBytes += WRITE_OVERHEAD_BYTES + pending.getByteCount();
         if (writeBytes >= MAX_ENTRY_BYTES) {
             proposeWrites();
@@ -325,6 +367,7 @@ public final class OperationHandler {
         if (writes.isEmpty()) {
             return;
         }
+        failOutdatedWatches();
         List<PendingOperation> batch = writes;
         writes = new ArrayList<>();
         writeBytes = 0;
@@ -337,6 +380,25 @@ public final class OperationHandler {
             // During a handover they wait, so that the answer can name the successor.
             batch.forEach(replica.isLeader() ? this::enqueueOperation : this::dispatchOperation);
         }
+    }
+
+    /**
+     * The guard has compared each watch with the writes that pass through it, which keep their order from there on. The commit of a
+     * load does not pass through it, and may have entered the log since the transaction arrived. So that comparison is repeated
+     * here, in the call that fixes the transaction's index.
+     */
+    private void failOutdatedWatches() {
+        for (WatchedWrite watched : watchedWrites) {
+            PendingOperation pending = writes.get(watched.index());
+            int chunk = locateRow(pending).chunk();
+            long ownershipTime = state.getOwnership().findOwnedExtent(chunk) == null
+                    ? Long.MAX_VALUE
+                    : ownershipTimes.getTime(chunk);
+            if (watched.watches().stream().anyMatch(watch -> watch.getTime() < ownershipTime)) {
+                writes.set(watched.index(), pending.withFailedWatch());
+            }
+        }
+        watchedWrites.clear();
     }
 
     private void confirmReads() {
@@ -521,6 +583,8 @@ public final class OperationHandler {
                 .setMinEpoch(state.getMinEpoch());
         return replica.isLeader() ? result : result.setLeaderNode(replica.getLeader());
     }
+
+    private record WatchedWrite(int index, List<KeyWatch> watches) {}
 
     private record StoreRead(PendingOperation pending, RowAddress row, long storageId) {}
 

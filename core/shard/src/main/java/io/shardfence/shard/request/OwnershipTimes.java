@@ -26,6 +26,8 @@ final class OwnershipTimes {
     private long loadChangeCount;
     private long commitCount = -1;
     private long lastChangeTime;
+    private long loadId;
+    private long loadStartTime;
 
     private record Acquisition(long storageId, long mapVersion) {}
 
@@ -48,10 +50,20 @@ final class OwnershipTimes {
             times.clear();
             lastChangeTime = clock.advanceTime();
         }
+        if (state.getFence().hasLoad() && state.getFence().getLoad().getLoadId() != loadId) {
+            loadId = state.getFence().getLoad().getLoadId();
+            loadStartTime = clock.advanceTime();
+        }
         if (state.getCommitCount() != commitCount) {
             commitCount = state.getCommitCount();
             lastChangeTime = clock.advanceTime();
         }
+    }
+
+    /** Returns a logical time by which the latest restore or import had begun, or 0. */
+    long getLoadStartTime() {
+        updateTimes();
+        return loadStartTime;
     }
 
     /** This replica must lead, and its shard must own {@code chunk}. */

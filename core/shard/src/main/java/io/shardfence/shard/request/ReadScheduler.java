@@ -24,6 +24,9 @@ public final class ReadScheduler {
     private static final int MAX_STORE_CALL_COUNT = 128;
 
     private static final int MAX_STORE_READ_BYTES = 16 << 20;
+    /** For the largest possible results of the read transactions in the store. Each may return 4 MiB, whatever earlier reads returned. */
+    static final long MAX_TRANSACTION_BYTES = 128 << 20;
+
     private static final int MAX_PEER_WAITING_COUNT = 4_096;
     private static final int MAX_WAITING_COUNT = 16_384;
 
@@ -35,6 +38,7 @@ public final class ReadScheduler {
     private boolean turnScheduled;
     private int storeReadCount;
     private int storeCallCount;
+    private long transactionBytes;
     /** The size of the largest recent result, which each smaller one lowers a little. */
     private int expectedReadBytes = Limits.MAX_VALUE_BYTES;
 
@@ -78,6 +82,17 @@ public final class ReadScheduler {
         }
     }
 
+    /** As {@link #beginStoreRead}, for a read of at most {@code maxBytes}, until {@link #endTransactionRead}. */
+    void beginTransactionRead(int maxBytes) {
+        transactionBytes += maxBytes;
+        beginStoreRead();
+    }
+
+    void endTransactionRead(int maxBytes, int byteCount) {
+        transactionBytes -= maxBytes;
+        endStoreRead(byteCount);
+    }
+
     /** Counts a call with {@code readCount} begun reads, until {@link #endStoreCall}. Returns the bytes that it may return. */
     long beginStoreCall(int readCount) {
         storeCallCount++;
@@ -92,6 +107,7 @@ public final class ReadScheduler {
 
     private boolean canStartRead() {
         return turnBytes < MAX_TURN_BYTES
+                && transactionBytes < MAX_TRANSACTION_BYTES
                 && storeCallCount < MAX_STORE_CALL_COUNT
                 && storeReadCount < MAX_STORE_READ_COUNT
                 && (long) storeReadCount * expectedReadBytes < MAX_STORE_READ_BYTES;

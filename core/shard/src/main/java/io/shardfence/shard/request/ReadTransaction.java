@@ -66,11 +66,11 @@ final class ReadTransaction {
         List<RowAddress> addresses = keys.stream().map(row::withKey).toList();
         long changeCount = state.getChangeCount(row.position());
         boolean mayLackRows = state.servesLoadedRows(read.getRestoreToken());
-        scheduler.beginStoreRead();
+        scheduler.beginTransactionRead(maxPageBytes);
         Consumer<List<byte @Nullable []>> onValues = values -> {
             RowPage page = state.getChangeCount(row.position()) == changeCount ? decodeRows(addresses, values) : null;
             if (page == null) {
-                scheduler.endStoreRead(0);
+                scheduler.endTransactionRead(maxPageBytes, 0);
                 fallback.run();
             } else {
                 finishRead(createAnswer(page, mayLackRows));
@@ -88,7 +88,7 @@ final class ReadTransaction {
     void readSnapshot(RowAddress row) {
         boolean mayLackRows = state.servesLoadedRows(read.getRestoreToken());
         RowSnapshot snapshot = state.openSnapshot(state.getOwnership().getOwnedExtents(row.chunk(), row.chunk() + 1));
-        scheduler.beginStoreRead();
+        scheduler.beginTransactionRead(maxPageBytes);
         Consumer<Result> finish = result -> {
             snapshot.close();
             finishRead(result);
@@ -127,7 +127,7 @@ final class ReadTransaction {
     }
 
     private void finishRead(Result result) {
-        scheduler.endStoreRead(result.getValue().size());
+        scheduler.endTransactionRead(maxPageBytes, result.getValue().size());
         scheduler.recordReadBytes(result.getValue().size() + keys.size() * ROW_OVERHEAD_BYTES);
         onResult.accept(result);
     }

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.RowChecksums;
-import io.shardfence.protocol.UnknownFields;
 import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.ResultCode;
@@ -60,20 +59,12 @@ final class BulkLoad {
 
     /** Returns no rows if {@code bytes} is malformed. */
     static List<Row> decodeRows(ByteString bytes) {
-        return decodeList(bytes).getRowsList();
-    }
-
-    static boolean hasUnknownField(ByteString bytes) {
-        return UnknownFields.findField(decodeList(bytes)) != null;
-    }
-
-    private static RowList decodeList(ByteString bytes) {
         CodedInputStream input = bytes.newCodedInput();
         input.enableAliasing(true);
         try {
-            return RowList.parseFrom(input);
+            return RowList.parseFrom(input).getRowsList();
         } catch (IOException e) {
-            return RowList.getDefaultInstance();
+            return List.of();
         }
     }
 

@@ -1,23 +1,32 @@
 package io.shardfence.shard.state;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Steps;
 import io.shardfence.protocol.Transactions;
+import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.ShardEntry;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the rows that an entry tests or returns. A plain SET needs nothing. */
+/** Reads the rows that one entry tests or returns, within the server's {@link PrefetchBudget}. A plain SET needs nothing. */
 public final class EntryReads {
-    private final ShardState state;
+    /** The sizes of values are unknown until they are read. Most are small, so an entry first reserves and reads only this much. */
+    private static final long FIRST_READ_BYTES = 512 << 10;
 
-    public EntryReads(ShardState state) {
+    private final ShardState state;
+    private final PrefetchBudget.Reservation reservation;
+    private boolean released;
+
+    public EntryReads(ShardState state, PrefetchBudget budget) {
         this.state = state;
+        this.reservation = budget.createReservation();
     }
 
     /**
@@ -25,14 +34,31 @@ public final class EntryReads {
      * runs if a value is damaged, because this replica could then compute other rows than its peers.
      */
     public void prefetchEntry(ShardEntry entry, Runnable onReady) {
-        state.prefetched.clear();
         Set<ByteString> testedKeys = new LinkedHashSet<>();
         Set<ByteString> valueKeys = new LinkedHashSet<>();
         for (Operation write : entry.getWrites().getOperationsList()) {
             collectKeys(write, testedKeys, valueKeys);
         }
         testedKeys.removeAll(valueKeys);
-        prefetchRows(testedKeys, 0, () -> prefetchRows(valueKeys, Long.MAX_VALUE, onReady));
+        List<byte[]> testedRowKeys = encodeOwnedRows(testedKeys);
+        List<byte[]> valueRowKeys = encodeOwnedRows(valueKeys);
+        Runnable onTested =
+                valueRowKeys.isEmpty() ? onReady : () -> prefetchValues(valueRowKeys, FIRST_READ_BYTES, onReady);
+        if (testedRowKeys.isEmpty()) {
+            onTested.run();
+        } else {
+            readRows(testedRowKeys, 0, values -> {
+                state.prefetched.addAll(testedRowKeys, values);
+                onTested.run();
+            });
+        }
+    }
+
+    /** Frees the rows and their share of the budget, and cancels the reads. Call it once the entry is applied, or will not be. */
+    public void releaseRows() {
+        released = true;
+        state.prefetched.clear();
+        reservation.release();
     }
 
     private static void collectKeys(Operation write, Set<ByteString> testedKeys, Set<ByteString> valueKeys) {
@@ -48,7 +74,7 @@ public final class EntryReads {
         }
     }
 
-    private void prefetchRows(Set<ByteString> keys, long maxBytes, Runnable onReady) {
+    private List<byte[]> encodeOwnedRows(Set<ByteString> keys) {
         List<byte[]> rowKeys = new ArrayList<>();
         for (ByteString key : keys) {
             RowAddress row = RowAddress.locate(key, state.getSpace());
@@ -57,18 +83,35 @@ public final class EntryReads {
                 rowKeys.add(StoreKeys.encodeRow(extent.storageId(), row));
             }
         }
-        if (rowKeys.isEmpty()) {
-            onReady.run();
-            return;
-        }
-        state.env.tracer().hitProbe(ShardProbe.ENTRY_READS_STORE);
-        state.store.read(rowKeys, maxBytes, values -> {
-            if (maxBytes > 0 && hasDamagedRow(rowKeys, values)) {
+        return rowKeys;
+    }
+
+    private void prefetchValues(List<byte[]> rowKeys, long maxBytes, Runnable onReady) {
+        // The value that reaches maxBytes is returned whole.
+        long reservedBytes =
+                Limits.MAX_VALUE_BYTES + Math.min(maxBytes, (rowKeys.size() - 1L) * Limits.MAX_VALUE_BYTES);
+        Consumer<List<byte @Nullable []>> onValues = values -> {
+            if (values.stream().anyMatch(KeyValueStore::isOmitted)) {
+                prefetchValues(rowKeys, Long.MAX_VALUE, onReady);
+            } else if (hasDamagedRow(rowKeys, values)) {
                 // The replica may be within its loop over the committed entries.
                 state.env.scheduler().defer(() -> state.reportDamagedRow("a transaction"));
             } else {
                 state.prefetched.addAll(rowKeys, values);
+                reservation.setHeldBytes(values.stream()
+                        .mapToLong(value -> value == null ? 0 : value.length)
+                        .sum());
                 onReady.run();
+            }
+        };
+        reservation.requestBytes(reservedBytes, () -> readRows(rowKeys, maxBytes, onValues));
+    }
+
+    private void readRows(List<byte[]> rowKeys, long maxBytes, Consumer<List<byte @Nullable []>> onValues) {
+        state.env.tracer().hitProbe(ShardProbe.ENTRY_READS_STORE);
+        state.store.read(rowKeys, maxBytes, values -> {
+            if (!released) {
+                onValues.accept(values);
             }
         });
     }

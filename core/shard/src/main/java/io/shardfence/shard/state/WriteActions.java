@@ -20,13 +20,6 @@ public final class WriteActions {
         this.state = state;
     }
 
-    /** Returns whether {@code write}, and each row of a bulk load, still matches the checksum from its sender. */
-    public static boolean isIntact(Operation write) {
-        return RowChecksums.isIntact(write)
-                && (!isBulkLoad(write)
-                        || BulkLoad.decodeRows(write.getValue()).stream().allMatch(RowChecksums::isIntact));
-    }
-
     /** Returns whether {@code operation} leaves the same row whatever was there before. */
     public static boolean isUnconditional(Operation operation) {
         return switch (operation.getKind()) {
@@ -117,12 +110,8 @@ public final class WriteActions {
         return Result.newBuilder().setCode(code).build();
     }
 
-    /** Returns whether a row of a bulk load has an unknown field. A damaged load is refused later, in a way that its sender retries. */
-    public static boolean hasUnknownRowField(Operation write) {
-        return isBulkLoad(write) && BulkLoad.hasUnknownField(write.getValue()) && RowChecksums.isIntact(write);
-    }
-
-    private static boolean isBulkLoad(Operation write) {
+    /** Old logs hold such writes. A leader accepts no new one, because all rows but the first would bypass its watches. */
+    public static boolean isBulkLoad(Operation write) {
         return write.getKind() == OperationKind.OPERATION_KIND_LOAD
                 || write.getKind() == OperationKind.OPERATION_KIND_REPLACE;
     }

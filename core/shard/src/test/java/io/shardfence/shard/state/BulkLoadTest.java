@@ -10,16 +10,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.Positions;
-import io.shardfence.protocol.RowChecksums;
 import io.shardfence.protocol.wire.MovePhase;
 import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.OperationKind;
-import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.RowList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class BulkLoadTest {
@@ -76,23 +73,6 @@ class BulkLoadTest {
             assertThat(shard.writeRow(createLoad(phase.getNumber(), KEYS))).isEqualTo(RESULT_CODE_NO_MATCH);
         }
         assertThat(shard.countStoredRows()).isZero();
-    }
-
-    /** The row has changed in its sender's memory before the checksum of the whole load was computed. */
-    @Test
-    void loadIsIntactOnlyIfEachRowMatchesItsOwnChecksum() {
-        Row row = RowChecksums.createRow(ByteString.copyFromUtf8("key"), ByteString.copyFromUtf8("value"));
-        Row damaged = row.toBuilder().setValue(ByteString.copyFromUtf8("Value")).build();
-
-        assertThat(Stream.of(row, damaged)
-                        .map(loaded ->
-                                RowList.newBuilder().addRows(loaded).build().toByteString())
-                        .map(rows -> createLoad(1, List.of("key"))
-                                .setValue(rows)
-                                .setChecksum(RowChecksums.computeChecksum(row.getKey(), rows))
-                                .build())
-                        .map(WriteActions::isIntact))
-                .containsExactly(true, false);
     }
 
     @Test

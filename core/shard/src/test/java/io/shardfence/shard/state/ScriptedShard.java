@@ -240,7 +240,8 @@ public final class ScriptedShard {
 
     private void prefetchEntry(ShardEntry.Builder entry) {
         boolean[] ready = {false};
-        new EntryReads(state).prefetchEntry(entry.build(), () -> ready[0] = true);
+        state.prefetched.clear();
+        new EntryReads(state, new PrefetchBudget()).prefetchEntry(entry.build(), () -> ready[0] = true);
         scheduler.waitUntil(() -> ready[0], TIMEOUT_MS);
         state.getHistory().beginEntry(leadershipId, ++appliedIndex);
     }
