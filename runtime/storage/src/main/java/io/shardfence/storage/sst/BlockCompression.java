@@ -32,7 +32,7 @@ public final class BlockCompression implements AutoCloseable {
     private final ZstdDecompressCtx decompressor = new ZstdDecompressCtx();
 
     /** Returns the stored form of {@code block} with its trailer, which is valid until the thread's next call. */
-    ByteBuffer encodeBlock(ByteBuffer block, boolean compresses) throws IOException {
+    ByteBuffer encodeBlock(ByteBuffer block, boolean compresses, int checksumModifier) throws IOException {
         int byteCount = block.remaining();
         int maxFrameBytes = (int) Zstd.compressBound(byteCount);
         ByteBuffer stored = getDirectBuffer(0, MAX_VARINT_BYTES + maxFrameBytes + TableFormat.BLOCK_TRAILER_BYTES);
@@ -51,15 +51,15 @@ public final class BlockCompression implements AutoCloseable {
         } else {
             stored.clear().put(block).put(TableFormat.NO_COMPRESSION);
         }
-        return stored.putInt(computeChecksum(stored.slice(0, stored.position())))
+        return stored.putInt(computeChecksum(stored.slice(0, stored.position())) + checksumModifier)
                 .flip();
     }
 
     /** Returns the block of {@code stored}, which includes the trailer. It reuses the array of {@code target} if that is large enough. */
-    ByteBuffer decodeBlock(ByteBuffer stored, ByteBuffer target) throws IOException {
+    ByteBuffer decodeBlock(ByteBuffer stored, int checksumModifier, ByteBuffer target) throws IOException {
         int byteCount = stored.limit() - TableFormat.BLOCK_TRAILER_BYTES;
         if (stored.order(ByteOrder.LITTLE_ENDIAN).getInt(byteCount + 1)
-                != computeChecksum(stored.slice(0, byteCount + 1))) {
+                != computeChecksum(stored.slice(0, byteCount + 1)) + checksumModifier) {
             throw new MalformedTableException("a block of " + byteCount + " bytes does not match its checksum");
         }
         return decodeVerifiedBlock(stored, target);

@@ -11,8 +11,10 @@ import org.jspecify.annotations.Nullable;
 /** Reads the footer of a table file in the format versions 5 to 7, and its blocks with their checksums. */
 final class BlockInput implements AutoCloseable {
     private static final List<Integer> CONTEXT_CHECKSUM_VERSIONS = List.of(6, 7);
-    private static final int CHECKSUM_CONTEXT_OFFSET = 9;
-    private static final int METAINDEX_SIZE_OFFSET = 13;
+
+    /** Releases up to 0.7.0 moved rows in files of this version. */
+    private static final int PLAIN_CHECKSUM_VERSION = 5;
+
     private static final byte XXH3_CHECKSUM_TYPE = 4;
     private static final int XXH3_LAST_BYTE_FACTOR = 0x6b9083d9;
     private static final LongHashFunction XXH3 = LongHashFunction.xx3();
@@ -55,16 +57,15 @@ final class BlockInput implements AutoCloseable {
         checksumType = footer.get(0);
         if (footer.getLong(TableFormat.FOOTER_BYTES - Long.BYTES) != TableFormat.MAGIC) {
             throw new MalformedTableException("the footer lacks the magic number");
-        } else if (version == TableFormat.VERSION) {
+        } else if (version == PLAIN_CHECKSUM_VERSION) {
             CodedInputStream handles = CodedInputStream.newInstance(footer.position(1));
             metaindex = BlockHandle.decode(handles);
             index = BlockHandle.decode(handles);
             checksumContext = 0;
         } else if (CONTEXT_CHECKSUM_VERSIONS.contains(version)) {
-            int byteCount = footer.getInt(METAINDEX_SIZE_OFFSET);
-            metaindex = new BlockHandle(footerOffset - TableFormat.BLOCK_TRAILER_BYTES - byteCount, byteCount);
+            metaindex = TableFormat.decodeMetaindexHandle(footer, footerOffset);
             index = null;
-            checksumContext = footer.getInt(CHECKSUM_CONTEXT_OFFSET);
+            checksumContext = footer.getInt(TableFormat.FOOTER_CONTEXT_OFFSET);
         } else {
             throw new MalformedTableException("the footer has the format version " + version);
         }
@@ -74,16 +75,11 @@ final class BlockInput implements AutoCloseable {
     /** Returns the block, which is valid until the next call. It may read ahead to the end of {@code lastHandle}. */
     ByteBuffer readBlock(BlockHandle handle, BlockHandle lastHandle) throws IOException {
         int byteCount = handle.byteCount();
-        if (byteCount < 0) {
-            throw new MalformedTableException("the block at offset " + handle.offset() + " has size " + byteCount);
-        }
         ByteBuffer stored = readBytes(
                 handle.offset(),
                 byteCount + TableFormat.BLOCK_TRAILER_BYTES,
                 lastHandle.offset() + lastHandle.byteCount() + TableFormat.BLOCK_TRAILER_BYTES);
-        int modifier = checksumContext == 0
-                ? 0
-                : checksumContext ^ ((int) handle.offset() + (int) (handle.offset() >>> Integer.SIZE));
+        int modifier = TableFormat.computeChecksumModifier(checksumContext, handle.offset());
         if (stored.getInt(byteCount + 1) != computeChecksum(stored, byteCount) + modifier) {
             throw new MalformedTableException(
                     "the block at offset " + handle.offset() + " does not match its checksum");

@@ -1,5 +1,6 @@
 package io.shardfence.storage.sst;
 
+import java.security.SecureRandom;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
@@ -7,6 +8,10 @@ import java.nio.channels.WritableByteChannel;
 /** Appends blocks to a file. */
 public class BlockOutput {
     private static final int BUFFER_BYTES = 64 << 10;
+    private static final SecureRandom CONTEXT_GENERATOR = new SecureRandom();
+
+    /** It is never 0, which would take the offset out of the checksums. */
+    final int checksumContext = (int) CONTEXT_GENERATOR.nextLong(1, 1L << Integer.SIZE);
 
     private final WritableByteChannel channel;
     private final BlockCompression compression;
@@ -24,7 +29,7 @@ public class BlockOutput {
     }
 
     BlockHandle writeBlock(ByteBuffer block, boolean compresses) throws IOException {
-        ByteBuffer stored = compression.encodeBlock(block, compresses);
+        ByteBuffer stored = compression.encodeBlock(block, compresses, TableFormat.computeChecksumModifier(checksumContext, byteCount));
         BlockHandle handle = new BlockHandle(byteCount, stored.remaining() - TableFormat.BLOCK_TRAILER_BYTES);
         appendBytes(stored);
         return handle;

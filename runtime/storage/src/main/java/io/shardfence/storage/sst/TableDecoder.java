@@ -1,8 +1,8 @@
 package io.shardfence.storage.sst;
 
+import java.nio.ByteOrder;
 import static io.shardfence.storage.sst.TableFormat.KEY_TRAILER_BYTES;
 
-import com.google.protobuf.CodedInputStream;
 import io.shardfence.protocol.RowDigest;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -25,6 +25,7 @@ public final class TableDecoder {
     private ByteBuffer dataBlock = ByteBuffer.allocate(0);
     private ByteBuffer window = ByteBuffer.allocate(READAHEAD_BYTES).limit(0);
     private long windowOffset;
+    private int checksumContext;
 
     /** The last key of the previous data block, and that block's key in the index. */
     private byte @Nullable [] lastKey;
@@ -44,12 +45,14 @@ public final class TableDecoder {
     }
 
     private RowDigest digestFile(TableProperties expectedProperties) throws IOException {
-        ByteBuffer footer = readBytes(fileByteCount - TableFormat.FOOTER_BYTES, TableFormat.FOOTER_BYTES);
-        CodedInputStream handles = CodedInputStream.newInstance(footer.slice(1, TableFormat.FOOTER_VERSION_OFFSET - 1));
-        BlockHandle metaindexHandle = BlockHandle.decode(handles);
-        BlockHandle indexHandle = BlockHandle.decode(handles);
-        require(footer.equals(TableEncoder.encodeFooter(metaindexHandle, indexHandle)), "a wrong footer");
-        checkProperties(readBlock(metaindexHandle, ByteBuffer.allocate(0)), expectedProperties);
+        long footerOffset = fileByteCount - TableFormat.FOOTER_BYTES;
+        ByteBuffer footer = readBytes(footerOffset, TableFormat.FOOTER_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+        BlockHandle metaindexHandle = TableFormat.decodeMetaindexHandle(footer, footerOffset);
+        checksumContext = footer.getInt(TableFormat.FOOTER_CONTEXT_OFFSET);
+        require(
+                footer.equals(TableEncoder.encodeFooter(metaindexHandle.byteCount(), checksumContext, footerOffset)),
+                "a wrong footer");
+        BlockHandle indexHandle = checkMetaindex(readBlock(metaindexHandle, ByteBuffer.allocate(0)), expectedProperties);
         for (BlockDecoder topLevel = openIndex(indexHandle); topLevel.advance(); ) {
             for (BlockDecoder partition = openIndex(topLevel.decodeHandle()); partition.advance(); ) {
                 digestBlock(partition.decodeHandle(), partition.copyKey());
@@ -60,12 +63,15 @@ public final class TableDecoder {
         return digest;
     }
 
-    /** The properties tell RocksDB how to decode the index. */
-    private void checkProperties(ByteBuffer metaindex, TableProperties expected) throws IOException {
+    /** Returns the handle of the index. It also checks the properties, which tell RocksDB how to decode the index. */
+    private BlockHandle checkMetaindex(ByteBuffer metaindex, TableProperties expected) throws IOException {
         require(entries.openBlock(metaindex).advance(), "an empty metaindex");
-        BlockHandle handle = entries.decodeHandle();
-        require(metaindex.equals(TableEncoder.encodeMetaindex(handle)), "a wrong metaindex");
-        require(readBlock(handle, ByteBuffer.allocate(0)).equals(expected.encodeBlock()), "wrong properties");
+        BlockHandle indexHandle = entries.decodeHandle();
+        require(entries.advance(), "a metaindex with one entry");
+        BlockHandle propertiesHandle = entries.decodeHandle();
+        require(metaindex.equals(TableEncoder.encodeMetaindex(indexHandle, propertiesHandle)), "a wrong metaindex");
+        require(readBlock(propertiesHandle, ByteBuffer.allocate(0)).equals(expected.encodeBlock()), "wrong properties");
+        return indexHandle;
     }
 
     private void digestBlock(BlockHandle handle, byte[] separator) throws IOException {
@@ -114,7 +120,8 @@ public final class TableDecoder {
 
     private ByteBuffer readBlock(BlockHandle handle, ByteBuffer target) throws IOException {
         return compression.decodeBlock(
-                readBytes(handle.offset(), handle.byteCount() + TableFormat.BLOCK_TRAILER_BYTES), target);
+                readBytes(handle.offset(), handle.byteCount() + TableFormat.BLOCK_TRAILER_BYTES),
+ TableFormat.computeChecksumModifier(checksumContext, handle.offset()), target);
     }
 
     /** The result is valid until the next call. */

@@ -1,5 +1,6 @@
 package io.shardfence.storage.sst;
 
+import java.nio.charset.StandardCharsets;
 import static io.shardfence.storage.sst.TableFormat.KEY_TRAILER_BYTES;
 
 import java.io.IOException;
@@ -21,6 +22,7 @@ public final class TableEncoder {
 
     private static final int INDEX_PARTITION_BYTES = 4 << 10;
     private static final byte[] NO_BYTES = {};
+    private static final byte[] INDEX_BLOCK_NAME = "rocksdb.index".getBytes(StandardCharsets.US_ASCII);
 
     private final BlockOutput output;
     private final BlockEncoder dataBlock = new BlockEncoder(TableFormat.DATA_RESTART_INTERVAL);
@@ -61,27 +63,34 @@ public final class TableEncoder {
         properties.dataByteCount = output.getByteCount();
         BlockHandle indexHandle = writeIndex();
         BlockHandle propertiesHandle = output.writeBlock(properties.encodeBlock(), false);
-        BlockHandle metaindexHandle = output.writeBlock(encodeMetaindex(propertiesHandle), false);
-        output.writeFooter(encodeFooter(metaindexHandle, indexHandle));
+        BlockHandle metaindexHandle = output.writeBlock(encodeMetaindex(indexHandle, propertiesHandle), false);
+        output.writeFooter(encodeFooter(metaindexHandle.byteCount(), output.checksumContext, output.getByteCount()));
         return properties;
     }
 
-    static ByteBuffer encodeMetaindex(BlockHandle propertiesHandle) throws IOException {
+    static ByteBuffer encodeMetaindex(BlockHandle indexHandle, BlockHandle propertiesHandle) throws IOException {
         BlockEncoder metaindex = new BlockEncoder(TableFormat.INDEX_RESTART_INTERVAL);
+        metaindex.addEntry(INDEX_BLOCK_NAME, indexHandle.encode());
         metaindex.addEntry(TableProperties.BLOCK_NAME, propertiesHandle.encode());
         return metaindex.finishBlock();
     }
 
-    static ByteBuffer encodeFooter(BlockHandle metaindexHandle, BlockHandle indexHandle) throws IOException {
-        return ByteBuffer.allocate(TableFormat.FOOTER_BYTES)
+    static ByteBuffer encodeFooter(int metaindexByteCount, int checksumContext, long footerOffset) {
+        ByteBuffer footer = ByteBuffer.allocate(TableFormat.FOOTER_BYTES)
                 .order(ByteOrder.LITTLE_ENDIAN)
                 .put(TableFormat.CRC32C_CHECKSUM_TYPE)
-                .put(metaindexHandle.encode())
-                .put(indexHandle.encode())
+                .putInt(TableFormat.EXTENDED_MAGIC)
+                .putInt(TableFormat.FOOTER_CONTEXT_OFFSET, checksumContext)
+                .putInt(TableFormat.FOOTER_METAINDEX_SIZE_OFFSET, metaindexByteCount)
                 .position(TableFormat.FOOTER_VERSION_OFFSET)
                 .putInt(TableFormat.VERSION)
                 .putLong(TableFormat.MAGIC)
                 .flip();
+        // The checksum covers its own field as zeros.
+        return footer.putInt(
+                TableFormat.FOOTER_CHECKSUM_OFFSET,
+                BlockCompression.computeChecksum(footer.duplicate())
+                        + TableFormat.computeChecksumModifier(checksumContext, footerOffset));
     }
 
     private void addEntry(byte[] key, long type, byte[] value, int valueOffset, int valueLength) throws IOException {

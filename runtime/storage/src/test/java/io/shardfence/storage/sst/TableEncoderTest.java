@@ -1,5 +1,7 @@
 package io.shardfence.storage.sst;
 
+import io.shardfence.protocol.env.KeyRange;
+import java.nio.file.Files;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
@@ -116,6 +118,67 @@ class TableEncoderTest {
             }
         }
         assertThat(isVerified(entries, properties)).isTrue();
+    }
+
+    /** A lost write leaves the bytes of a deleted file, whose blocks have the same sizes if its rows had. */
+    @Test
+    void blockOfAnotherFileFailsItsChecksum() throws IOException, RocksDBException {
+        writeFile(createEqualRows(1), NO_BLOCK, 0);
+        byte[] staleBytes = Files.readAllBytes(path);
+        writeFile(createEqualRows(2), NO_BLOCK, 0);
+
+        overwriteSecondBlock(staleBytes, getStoredBlockBytes(0));
+
+        expectChecksumErrors();
+    }
+
+    @Test
+    void blockAtAnotherOffsetFailsItsChecksum() throws IOException, RocksDBException {
+        writeFile(createEqualRows(2), NO_BLOCK, 0);
+        assertThat(getStoredBlockBytes(0)).isEqualTo(getStoredBlockBytes(1));
+
+        overwriteSecondBlock(Files.readAllBytes(path), 0);
+
+        expectChecksumErrors();
+    }
+
+    private int getStoredBlockBytes(int blockIndex) {
+        return blockSizes.get(blockIndex) + TableFormat.BLOCK_TRAILER_BYTES;
+    }
+
+    private void overwriteSecondBlock(byte[] source, int sourceOffset) throws IOException {
+        try (FileChannel channel = FileChannel.open(path, WRITE)) {
+            channel.write(ByteBuffer.wrap(source, sourceOffset, getStoredBlockBytes(1)), getStoredBlockBytes(0));
+        }
+    }
+
+    /** The rows do not compress, and each fills one block. */
+    private static NavigableMap<byte[], byte[]> createEqualRows(int keyPrefix) {
+        Random random = new Random(keyPrefix);
+        NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+        for (int index = 0; index < 3; index++) {
+            byte[] value = new byte[TableEncoder.DATA_BLOCK_BYTES];
+            random.nextBytes(value);
+            rows.put(new byte[] {(byte) keyPrefix, (byte) index}, value);
+        }
+        return rows;
+    }
+
+    private void expectChecksumErrors() throws IOException, RocksDBException {
+        byte[] damagedKey = {2, 1};
+        try (FileChannel channel = FileChannel.open(path);
+                TableReader reader = new TableReader((offset, target) -> channel.read(target, offset), channel.size())) {
+            assertThatThrownBy(() -> reader.seekEntry(new KeyRange(damagedKey, new byte[] {3})) )
+                    .hasMessageContaining("does not match its checksum");
+        }
+        try (Options options = new Options().setCreateIfMissing(true);
+                IngestExternalFileOptions ingestion = new IngestExternalFileOptions();
+                RocksDB database =
+                        RocksDB.open(options, directory.resolve("store").toString())) {
+            database.ingestExternalFile(List.of(path.toString()), ingestion);
+            assertThat(database.get(new byte[] {2, 0})).hasSize(TableEncoder.DATA_BLOCK_BYTES);
+            assertThatThrownBy(() -> database.get(damagedKey)).hasMessageContaining("checksum mismatch");
+        }
     }
 
     @Test
