@@ -103,6 +103,8 @@ transport closes the channel is not known.
 
 ## Interrupted writes of the manifest
 
+This held up to 0.7.0. A start now [restores that page](manifest-tail.md).
+
 The Raft log survives the loss of the pages of an interrupted write, but RocksDB's manifest may not. The node then replays the lost flushes from its log, or it reports
 [damaged stores](../../docs/operating/scrub.md#damage-that-all-replicas-share), which count as the group's one wrong disk. If the manifest has lost the record of a moved table file, a
 [marker file](../../runtime/storage/README.md#files) shows that. If the marker is lost too, the start deletes the table file, and the replica needs a rebuild.

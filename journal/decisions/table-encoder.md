@@ -18,7 +18,7 @@ A row cost eight native calls in the writer and the reader. RocksJava asks the J
 
 | Option | Verdict |
 |---|---|
-| **The product encodes and decodes the blocks, with one native call for each** | Chosen. It writes format version 5 with CRC-32C, which every later RocksDB reads. |
+| **The product encodes and decodes the blocks, with one native call for each** | Chosen. It writes format version 5 with CRC-32C, which every later RocksDB reads. Since [known-10](../bugs/known-10.md) it writes version 6. |
 | Keep `SstFileWriter`, and replace only the reader | Half of the gain, and the decoder would have to follow RocksDB's default format. Not built. |
 | A faster level of Zstandard | Levels -2, -3 and -5 took 2.8 to 3.1 CPU-s/GiB like -1, for 5 to 23% more bytes. Level 1 takes 3.5 for 16% fewer. |
 | Patch the key prefix inside the compressed blocks | By reasoning: the prefix is mostly zeros, so it is stored as matches, and later matches refer to it. |

@@ -144,6 +144,7 @@ class MembershipCommandsTest {
         for (String name : List.of("server-3", "coordinator-3")) {
             cluster.killNode(name);
             Files.write(cluster.getDataDirectory(name).resolve("identity.properties"), new byte[0]);
+            Files.delete(cluster.getDataDirectory(name).resolve("identity.copy"));
         }
         cluster.runJson(0, "node", "replace", "server-3", "server-4");
         cluster.runJson(0, "node", "remove", "coordinator-3");

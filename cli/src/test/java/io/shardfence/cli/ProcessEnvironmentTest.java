@@ -57,8 +57,8 @@ class ProcessEnvironmentTest {
     void migrationWithoutDirectIoLeavesTheDirectoryToTheOldRelease(int formatVersion) throws Exception {
         cluster.killNode("server-1");
         Path identityFile = cluster.getDirectory().resolve("data/server-1/identity.properties");
-        String identity =
-                Files.readString(identityFile).replaceFirst("format_version=.*", "format_version=" + formatVersion);
+        String identity = Files.readString(identityFile)
+                .replaceFirst("checksum=.*\nformat_version=.*", "format_version=" + formatVersion);
         Files.writeString(identityFile, identity);
         FaultyDisk disk = new FaultyDisk(cluster);
         disk.refuseDirectIo();

@@ -68,6 +68,29 @@ class LogStoreContractTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"fake", "segmented"})
+    void largestLeadershipIdsAndIndexesSurviveRestarts(String name) {
+        long[] ids = {(1L << 55) - 1, 1L << 55, 1L << 56, 0x5555_5555_aaaa_aaaaL, Long.MAX_VALUE};
+        long firstIndex = Long.MAX_VALUE - 10;
+        try (StoreBinding<LogStore> binding = StoreBinding.createLogBinding(name, directory)) {
+            LogStore store = binding.restart();
+            assertThat(store.recover()).isEmpty();
+            store.reset(7, firstIndex);
+            for (int offset = 0; offset < ids.length; offset++) {
+                store.append(7, firstIndex + offset, ids[offset], ByteString.copyFrom(new byte[] {-1, 2}));
+            }
+            syncLog(binding, store);
+
+            for (int restart = 0; restart < 2; restart++) {
+                var log = binding.restart().recover().get(0);
+                assertThat(log.firstIndex()).isEqualTo(firstIndex);
+                assertThat(log.terms()).containsExactly(ids);
+                assertThat(log.tags()).containsOnly(-1);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"fake", "segmented"})
     void largeEntrySurvivesRestart(String name) {
         byte[] bytes = new byte[5 << 20];
         new Random(2).nextBytes(bytes);

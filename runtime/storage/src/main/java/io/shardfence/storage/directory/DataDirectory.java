@@ -45,6 +45,7 @@ public final class DataDirectory implements HistoryStore, AutoCloseable {
     private final FileChannel lockChannel;
     private final ClusterFile file;
     private final NodeEntry node;
+    private final IdentityFiles identityFiles;
     private DirectoryFormat format = DirectoryFormat.CURRENT;
     private ClusterHistory history = ClusterHistory.getDefaultInstance();
     private boolean hasReplacedStores;
@@ -54,6 +55,7 @@ public final class DataDirectory implements HistoryStore, AutoCloseable {
         this.lockChannel = lockChannel;
         this.file = file;
         this.node = node;
+        identityFiles = new IdentityFiles(path);
     }
 
     /** Creates the directory if needed, locks it and checks its identity. */
@@ -200,12 +202,15 @@ public final class DataDirectory implements HistoryStore, AutoCloseable {
     }
 
     private void loadIdentity() throws IOException {
-        Path identityPath = path.resolve(IDENTITY_FILE);
-        if (!Files.exists(identityPath)) {
-            createIdentity();
+        if (Stream.of(IDENTITY_FILE, LOG_DIRECTORY, STATE_DIRECTORY)
+                .map(path::resolve)
+                .noneMatch(Files::exists)) {
+            restrictToOwner(path);
+            setFormat(DirectoryFormat.CURRENT);
         }
+        String properties = identityFiles.loadProperties();
         Properties identity = new Properties();
-        identity.load(new StringReader(Files.readString(identityPath)));
+        identity.load(new StringReader(properties));
         String formatVersion = identity.getProperty("format_version", "");
         format = DirectoryFormat.findFormat(formatVersion)
                 .orElseThrow(
@@ -220,6 +225,10 @@ public final class DataDirectory implements HistoryStore, AutoCloseable {
                 .setParentId(readId(identity, "parent_history_id"))
                 .setWindowId(readId(identity, "window_id"))
                 .build();
+        // A migration that refuses the directory must leave it unchanged.
+        if (!needsMigration()) {
+            identityFiles.repairFiles(properties);
+        }
     }
 
     /** Formats up to 7 have no such key. Their node takes its history id from its stored topology. */
@@ -234,17 +243,8 @@ public final class DataDirectory implements HistoryStore, AutoCloseable {
         }
     }
 
-    private void createIdentity() throws IOException {
-        if (Files.exists(path.resolve(LOG_DIRECTORY)) || Files.exists(path.resolve(STATE_DIRECTORY))) {
-            throw StorageException.forCorruption(path + " holds data but no " + IDENTITY_FILE);
-        }
-        restrictToOwner(path);
-        setFormat(DirectoryFormat.CURRENT);
-    }
-
     private void writeIdentity(DirectoryFormat newFormat, ClusterHistory newHistory) {
-        DurableFiles.replaceFile(
-                path.resolve(IDENTITY_FILE),
+        identityFiles.saveProperties(
                 "format_version=" + newFormat.getVersion() + "\ncluster_id=" + file.clusterId() + "\nnode_name="
                         + node.name() + "\nnode_id=" + node.id() + "\nhistory_id="
                         + Histories.formatId(newHistory.getId()) + "\nparent_history_id="

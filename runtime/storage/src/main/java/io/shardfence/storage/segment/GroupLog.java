@@ -3,8 +3,9 @@ package io.shardfence.storage.segment;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 
-/** One group's metadata, and where each of its entries is stored. An entry takes 20 bytes of memory. */
+/** One group's metadata, and where each of its entries is stored. An entry takes 24 bytes of memory. */
 final class GroupLog {
     /** During replay, the location of an entry whose segment was freed. A later record relocates or discards it. */
     static final long MISSING = 0;
@@ -14,8 +15,10 @@ final class GroupLog {
     private final SegmentList segments;
     private final LongArrayList locations = new LongArrayList();
     private final IntArrayList sizes = new IntArrayList();
-    /** The tag is in the lowest byte. */
-    private final LongArrayList termsAndTags = new LongArrayList();
+    /** A leadership id uses all 63 bits, so nothing can share its word. */
+    private final LongArrayList terms = new LongArrayList();
+
+    private final IntArrayList tags = new IntArrayList();
 
     private long firstIndex = 1;
     /** The slots before this one belong to compacted entries. */
@@ -48,19 +51,15 @@ final class GroupLog {
     }
 
     long[] copyTerms() {
-        return termsAndTags
-                .longStream()
-                .skip(firstSlot)
-                .map(value -> value >> Byte.SIZE)
-                .toArray();
+        return Arrays.copyOfRange(terms.elements(), firstSlot, terms.size());
     }
 
     byte[] copyTags() {
-        byte[] tags = new byte[termsAndTags.size() - firstSlot];
-        for (int position = 0; position < tags.length; position++) {
-            tags[position] = (byte) termsAndTags.getLong(firstSlot + position);
+        byte[] copy = new byte[tags.size() - firstSlot];
+        for (int position = 0; position < copy.length; position++) {
+            copy[position] = (byte) tags.getInt(firstSlot + position);
         }
-        return tags;
+        return copy;
     }
 
     /** Returns the last entry stored below {@code location}, or 0. Relocation leaves locations in any order. */
@@ -81,11 +80,13 @@ final class GroupLog {
         while (locations.size() < slotCount) {
             locations.add(MISSING);
             sizes.add(0);
-            termsAndTags.add(0);
+            terms.add(0);
+            tags.add(0);
         }
         locations.size(slotCount);
         sizes.size(slotCount);
-        termsAndTags.size(slotCount);
+        terms.size(slotCount);
+        tags.size(slotCount);
     }
 
     void setEntry(long index, long term, byte tag, long location, int size) {
@@ -93,7 +94,8 @@ final class GroupLog {
         releaseSlots(slot, slot + 1);
         locations.set(slot, location);
         sizes.set(slot, size);
-        termsAndTags.set(slot, term << Byte.SIZE | Byte.toUnsignedLong(tag));
+        terms.set(slot, term);
+        tags.set(slot, tag);
         segments.addLiveEntries(location, 1, size);
     }
 
@@ -122,12 +124,14 @@ final class GroupLog {
         int capacity = Math.max(MIN_CAPACITY, locations.size());
         locations.removeElements(0, firstSlot);
         sizes.removeElements(0, firstSlot);
-        termsAndTags.removeElements(0, firstSlot);
+        terms.removeElements(0, firstSlot);
+        tags.removeElements(0, firstSlot);
         firstSlot = 0;
         if (locations.elements().length / 2 > capacity) {
             locations.trim(capacity);
             sizes.trim(capacity);
-            termsAndTags.trim(capacity);
+            terms.trim(capacity);
+            tags.trim(capacity);
         }
     }
 

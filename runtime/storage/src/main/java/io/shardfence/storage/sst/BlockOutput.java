@@ -1,9 +1,9 @@
 package io.shardfence.storage.sst;
 
-import java.security.SecureRandom;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
+import java.security.SecureRandom;
 
 /** Appends blocks to a file. */
 public class BlockOutput {
@@ -29,7 +29,8 @@ public class BlockOutput {
     }
 
     BlockHandle writeBlock(ByteBuffer block, boolean compresses) throws IOException {
-        ByteBuffer stored = compression.encodeBlock(block, compresses, TableFormat.computeChecksumModifier(checksumContext, byteCount));
+        ByteBuffer stored = compression.encodeBlock(
+                block, compresses, TableFormat.computeChecksumModifier(checksumContext, byteCount));
         BlockHandle handle = new BlockHandle(byteCount, stored.remaining() - TableFormat.BLOCK_TRAILER_BYTES);
         appendBytes(stored);
         return handle;

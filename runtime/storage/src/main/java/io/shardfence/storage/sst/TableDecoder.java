@@ -1,11 +1,11 @@
 package io.shardfence.storage.sst;
 
-import java.nio.ByteOrder;
 import static io.shardfence.storage.sst.TableFormat.KEY_TRAILER_BYTES;
 
 import io.shardfence.protocol.RowDigest;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +52,8 @@ public final class TableDecoder {
         require(
                 footer.equals(TableEncoder.encodeFooter(metaindexHandle.byteCount(), checksumContext, footerOffset)),
                 "a wrong footer");
-        BlockHandle indexHandle = checkMetaindex(readBlock(metaindexHandle, ByteBuffer.allocate(0)), expectedProperties);
+        BlockHandle indexHandle =
+                checkMetaindex(readBlock(metaindexHandle, ByteBuffer.allocate(0)), expectedProperties);
         for (BlockDecoder topLevel = openIndex(indexHandle); topLevel.advance(); ) {
             for (BlockDecoder partition = openIndex(topLevel.decodeHandle()); partition.advance(); ) {
                 digestBlock(partition.decodeHandle(), partition.copyKey());
@@ -121,7 +122,8 @@ public final class TableDecoder {
     private ByteBuffer readBlock(BlockHandle handle, ByteBuffer target) throws IOException {
         return compression.decodeBlock(
                 readBytes(handle.offset(), handle.byteCount() + TableFormat.BLOCK_TRAILER_BYTES),
- TableFormat.computeChecksumModifier(checksumContext, handle.offset()), target);
+                TableFormat.computeChecksumModifier(checksumContext, handle.offset()),
+                target);
     }
 
     /** The result is valid until the next call. */

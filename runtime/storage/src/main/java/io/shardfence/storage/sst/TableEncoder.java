@@ -1,11 +1,11 @@
 package io.shardfence.storage.sst;
 
-import java.nio.charset.StandardCharsets;
 import static io.shardfence.storage.sst.TableFormat.KEY_TRAILER_BYTES;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

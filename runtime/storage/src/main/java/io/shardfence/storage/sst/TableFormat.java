@@ -1,8 +1,8 @@
 package io.shardfence.storage.sst;
 
-import java.nio.ByteBuffer;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
 /** The constants of RocksDB's block-based table format that the encoder and the decoder share. */

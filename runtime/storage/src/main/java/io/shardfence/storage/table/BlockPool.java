@@ -11,7 +11,7 @@ import java.util.function.Supplier;
  */
 final class BlockPool {
     /** The pool grows beyond this only while no block has been written. */
-    private static final int CACHED_BLOCK_COUNT = 64;
+    static final int CACHED_BLOCK_COUNT = 64;
 
     private final Supplier<ByteBuffer> allocator;
 

@@ -1,12 +1,17 @@
 package io.shardfence.storage.table;
 
+import com.sun.nio.file.ExtendedOpenOption;
 import io.shardfence.protocol.env.DiskPacer;
 import io.shardfence.protocol.env.TokenBucket;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -20,6 +25,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Paced reads and writes on threads of low priority. They bypass the page cache, so they leave no dirty pages for the
  * log's fsync to wait behind. The transfers' windows bound the queue.
+ *
+ * <p>The JDK aligns direct I/O to the file system's block. If that does not divide {@link #BLOCK_BYTES}, as with ZFS records of 1 MiB,
+ * the files use the page cache instead: buffers of such a size, for each thread and each transfer, would have no bound.
  */
 final class BulkIo {
     /** The size of one read or write. */
@@ -31,6 +39,7 @@ final class BulkIo {
     /** Null in a process that is not a node. */
     volatile @Nullable DiskPacer pacer;
 
+    private final boolean usesDirectIo;
     private final int alignment;
     private final LongSupplier storeWriteCounter;
     private long storeWrittenByteCount;
@@ -42,10 +51,19 @@ final class BulkIo {
     private final ExecutorService fileThreads = createPool();
 
     @SuppressWarnings("ThreadLocalUsage") // The alignment depends on the file system.
-    BulkIo(int alignment, LongSupplier storeWriteCounter) {
+    BulkIo(long fileSystemBlockBytes, LongSupplier storeWriteCounter) {
         this.storeWriteCounter = storeWriteCounter;
-        this.alignment = alignment;
+        usesDirectIo = BLOCK_BYTES % fileSystemBlockBytes == 0;
+        alignment = usesDirectIo ? (int) fileSystemBlockBytes : 1;
         readBuffers = ThreadLocal.withInitial(this::allocateBlock);
+    }
+
+    FileChannel openFile(Path path, OpenOption... options) throws IOException {
+        Set<OpenOption> allOptions = new HashSet<>(List.of(options));
+        if (usesDirectIo) {
+            allOptions.add(ExtendedOpenOption.DIRECT);
+        }
+        return FileChannel.open(path, allOptions);
     }
 
     ByteBuffer allocateBlock() {

@@ -7,7 +7,6 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import com.sun.nio.file.ExtendedOpenOption;
 import io.shardfence.config.PieceArrays;
 import io.shardfence.protocol.TableChecksum;
 import io.shardfence.protocol.env.IncomingTable;
@@ -101,10 +100,8 @@ final class DiskTable implements IncomingTable {
             return;
         }
         io.submit(createTask(onPiece, null, file -> {
-            ByteBuffer bytes = io.readBytes(file, offset + missingStart, missingEnd - missingStart);
-            boolean complete = bytes.remaining() == missingEnd - missingStart;
-            bytes.get(array, missingStart, bytes.remaining());
-            return complete ? piece : null;
+            io.readFully(file, offset + missingStart, ByteBuffer.wrap(array, missingStart, missingEnd - missingStart));
+            return piece;
         }));
     }
 
@@ -124,7 +121,7 @@ final class DiskTable implements IncomingTable {
     /** Blocks while it reads the file. */
     boolean verifyInherited() throws IOException {
         writtenByteCount.set(table.getByteCount());
-        try (FileChannel file = FileChannel.open(path, READ, ExtendedOpenOption.DIRECT)) {
+        try (FileChannel file = io.openFile(path, READ)) {
             return hasChecksum(file);
         }
     }
@@ -212,7 +209,7 @@ final class DiskTable implements IncomingTable {
         if (deleted) {
             throw new ClosedChannelException();
         } else if (channel == null) {
-            channel = FileChannel.open(path, CREATE_NEW, READ, WRITE, ExtendedOpenOption.DIRECT);
+            channel = io.openFile(path, CREATE_NEW, READ, WRITE);
         }
         return channel;
     }

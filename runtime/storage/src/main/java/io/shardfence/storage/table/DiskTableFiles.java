@@ -1,6 +1,5 @@
 package io.shardfence.storage.table;
 
-import com.sun.nio.file.ExtendedOpenOption;
 import io.shardfence.config.DurableFiles;
 import io.shardfence.protocol.TableChecksum;
 import io.shardfence.protocol.env.DiskPacer;
@@ -44,7 +43,7 @@ public final class DiskTableFiles extends TableFiles implements AutoCloseable {
         this.marginBytes = marginBytes;
         try {
             DurableFiles.createDirectories(directory);
-            io = new BulkIo((int) Files.getFileStore(directory).getBlockSize(), storeWriteCounter);
+            io = new BulkIo(Files.getFileStore(directory).getBlockSize(), storeWriteCounter);
             pool = new BlockPool(io::allocateBlock);
             recoverFiles();
         } catch (IOException e) {
@@ -78,7 +77,7 @@ public final class DiskTableFiles extends TableFiles implements AutoCloseable {
     /** Copies one of the state store's files for an export, and blocks while the disk cannot spare the reads. */
     public TableChecksum copyFile(Path path, FileChannel output) throws IOException {
         TableChecksum checksum = new TableChecksum();
-        try (FileChannel input = FileChannel.open(path, StandardOpenOption.READ, ExtendedOpenOption.DIRECT)) {
+        try (FileChannel input = openStoreFile(path)) {
             long byteCount = input.size();
             for (long offset = 0; offset < byteCount; offset += BulkIo.BLOCK_BYTES) {
                 ByteBuffer block = io.readBytes(input, offset, (int) Math.min(BulkIo.BLOCK_BYTES, byteCount - offset));
@@ -89,6 +88,11 @@ public final class DiskTableFiles extends TableFiles implements AutoCloseable {
             }
         }
         return checksum;
+    }
+
+    /** Opens one of the state store's files for {@link #readFully}. */
+    public FileChannel openStoreFile(Path path) throws IOException {
+        return io.openFile(path, StandardOpenOption.READ);
     }
 
     /** Fills the remainder of {@code target} from one of the state store's files, under the limits on the rate and the queue depth. */

@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
+import java.util.List;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.BeforeEach;
@@ -100,7 +102,9 @@ class DataDirectoryTest {
 
     @Test
     void refusesAnotherFormatVersion() throws IOException {
-        Files.writeString(identityPath, Files.readString(identityPath).replace("format_version=8", "format_version=99"));
+        Files.writeString(
+                identityPath,
+                removeChecksum(Files.readString(identityPath)).replace("format_version=8", "format_version=99"));
         assertThatThrownBy(() -> DataDirectory.open(file, node)).hasMessageContaining("has format_version 99");
     }
 
@@ -108,7 +112,8 @@ class DataDirectoryTest {
     @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7})
     void anOlderFormatNeedsMigrationUntilItIsFinished(int version) throws IOException {
         String identity = Files.readString(identityPath);
-        Files.writeString(identityPath, identity.replace("format_version=8", "format_version=" + version));
+        Files.writeString(
+                identityPath, removeChecksum(identity).replace("format_version=8", "format_version=" + version));
         try (DataDirectory data = DataDirectory.open(file, node)) {
             assertThat(data.needsMigration()).isTrue();
             data.setFormat(DirectoryFormat.MIGRATING_TO_3);
@@ -125,7 +130,64 @@ class DataDirectoryTest {
     @Test
     void refusesDataWithoutIdentity() throws IOException {
         Files.delete(identityPath);
+        Files.delete(identityPath.resolveSibling(IdentityFiles.COPY_FILE));
         assertThatThrownBy(() -> DataDirectory.open(file, node)).hasMessageContaining("holds data but no identity");
+    }
+
+    @Test
+    void everyFlippedBitAndEveryTruncationOfEitherIdentityFileIsRepaired() throws IOException {
+        ClusterHistory history = saveHistory(0x1234);
+        byte[] bytes = Files.readAllBytes(identityPath);
+        for (Path path : List.of(identityPath, identityPath.resolveSibling(IdentityFiles.COPY_FILE))) {
+            for (int offset = 0; offset < bytes.length; offset += path.equals(identityPath) ? 1 : 50) {
+                byte[] flipped = bytes.clone();
+                flipped[offset] ^= (byte) (offset % 2 == 0 ? 1 : 1 << (offset % Byte.SIZE));
+                for (byte[] damaged : List.of(flipped, Arrays.copyOf(bytes, offset))) {
+                    Files.write(path, damaged);
+                    try (DataDirectory data = DataDirectory.open(file, node)) {
+                        assertThat(data.loadHistory()).isEqualTo(history);
+                    }
+                    assertThat(path).hasBinaryContent(bytes);
+                }
+            }
+        }
+    }
+
+    @Test
+    void damageOfBothIdentityFilesNamesThem() throws IOException {
+        saveHistory(0x1234);
+        for (Path path : List.of(identityPath, identityPath.resolveSibling(IdentityFiles.COPY_FILE))) {
+            Files.writeString(path, Files.readString(path).replace("0001234", "0001235"));
+        }
+
+        assertThatThrownBy(() -> DataDirectory.open(file, node))
+                .hasMessageContaining(identityPath + " is damaged, and identity.copy");
+    }
+
+    /** Release 0.7.0 knows neither the checksum nor the copy. */
+    @Test
+    void identityThatARollbackWroteReplacesTheCopy() throws IOException {
+        saveHistory(0x1234);
+        Files.writeString(
+                identityPath, removeChecksum(Files.readString(identityPath)).replace("0001234", "0005678"));
+        DataDirectory.open(file, node).close();
+        Files.delete(identityPath);
+
+        try (DataDirectory data = DataDirectory.open(file, node)) {
+            assertThat(data.loadHistory().getId()).isEqualTo(0x5678);
+        }
+    }
+
+    private ClusterHistory saveHistory(long id) {
+        ClusterHistory history = ClusterHistory.newBuilder().setId(id).build();
+        try (DataDirectory data = DataDirectory.open(file, node)) {
+            data.saveHistory(history);
+        }
+        return history;
+    }
+
+    private static String removeChecksum(String identity) {
+        return identity.replaceFirst("checksum=.*\n", "");
     }
 
     @Test

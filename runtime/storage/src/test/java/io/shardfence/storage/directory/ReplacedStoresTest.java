@@ -63,6 +63,8 @@ class ReplacedStoresTest {
                 tasks.waitForCallback(state::flush);
             }
         }
+        // The manifest has only one page, whose copy would repair any damage.
+        Files.delete(path.resolve("state/manifest.tail"));
     }
 
     @ParameterizedTest
@@ -215,6 +217,7 @@ class ReplacedStoresTest {
         assertThat(readValueWithStartupLinks()).isEqualTo("value 1");
 
         Files.write(findManifest(), manifestBytes);
+        Files.delete(path.resolve("state/manifest.tail"));
 
         assertThat(readValueWithStartupLinks()).isEqualTo("value 2");
     }

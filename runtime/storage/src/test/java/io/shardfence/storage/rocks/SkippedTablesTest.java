@@ -150,15 +150,22 @@ class SkippedTablesTest {
         assertThat(visitedRowCount).isOne();
     }
 
-    @Test
-    void damagedMarksAreIgnored() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void damagedMarksAreIgnored(boolean isUnreadable) throws IOException {
         raiseVersion();
         writeRow(7);
         driver.store.unmarkVersions(RANGE, version, version + 1);
         driver.flush();
         driver.close();
         Path file = directory.resolve("state/marks/" + HexFormat.of().formatHex(RANGE.start()));
-        Files.writeString(file, Files.readString(file).replace("\n2 ", "\n2 9"));
+        if (isUnreadable) {
+            // A directory opens, and each read of it fails.
+            Files.delete(file);
+            Files.createDirectory(file);
+        } else {
+            Files.writeString(file, Files.readString(file).replace("\n2 ", "\n2 9"));
+        }
         driver = new StoreDriver(directory, SmallStores::open);
         assertChanges(version);
         assertThat(visitedRowCount).isEqualTo(ROW_COUNT);

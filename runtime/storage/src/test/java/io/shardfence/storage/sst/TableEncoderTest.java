@@ -1,7 +1,5 @@
 package io.shardfence.storage.sst;
 
-import io.shardfence.protocol.env.KeyRange;
-import java.nio.file.Files;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
@@ -10,11 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shardfence.protocol.RowDigest;
+import io.shardfence.protocol.env.KeyRange;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -167,8 +167,9 @@ class TableEncoderTest {
     private void expectChecksumErrors() throws IOException, RocksDBException {
         byte[] damagedKey = {2, 1};
         try (FileChannel channel = FileChannel.open(path);
-                TableReader reader = new TableReader((offset, target) -> channel.read(target, offset), channel.size())) {
-            assertThatThrownBy(() -> reader.seekEntry(new KeyRange(damagedKey, new byte[] {3})) )
+                TableReader reader =
+                        new TableReader((offset, target) -> channel.read(target, offset), channel.size())) {
+            assertThatThrownBy(() -> reader.seekEntry(new KeyRange(damagedKey, new byte[] {3})))
                     .hasMessageContaining("does not match its checksum");
         }
         try (Options options = new Options().setCreateIfMissing(true);

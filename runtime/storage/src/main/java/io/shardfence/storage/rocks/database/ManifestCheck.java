@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.zip.CRC32C;
 
 /**
@@ -33,9 +34,8 @@ public final class ManifestCheck {
     public static void checkManifest(Path directory) {
         Path manifest = directory;
         try {
-            String name = Files.readString(directory.resolve("CURRENT"), StandardCharsets.ISO_8859_1);
-            if (name.matches("MANIFEST-\\d+\n")) {
-                manifest = directory.resolve(name.strip());
+            manifest = findManifest(directory).orElse(directory);
+            if (!manifest.equals(directory)) {
                 checkBlocks(manifest);
                 ManifestMarker.checkSyncedEnd(manifest);
             }
@@ -49,6 +49,49 @@ public final class ManifestCheck {
         } catch (IOException e) {
             // RocksDB meets the same error, and tells a failed read from a failed open.
         }
+    }
+
+    /** Returns the manifest that CURRENT names, or nothing if that file has other contents. */
+    static Optional<Path> findManifest(Path directory) throws IOException {
+        String name = Files.readString(directory.resolve("CURRENT"), StandardCharsets.ISO_8859_1);
+        return name.matches("MANIFEST-\\d{1,18}\n") ? Optional.of(directory.resolve(name.strip())) : Optional.empty();
+    }
+
+    /** Returns whether each record of the blocks from that of {@code startOffset} on is whole, and matches its checksum. */
+    static boolean hasValidRecordsAfter(Path manifest, long startOffset) throws IOException {
+        try (InputStream input = Files.newInputStream(manifest)) {
+            input.skipNBytes(startOffset - startOffset % BLOCK_BYTES);
+            for (byte[] bytes = input.readNBytes(BLOCK_BYTES);
+                    bytes.length > 0;
+                    bytes = input.readNBytes(BLOCK_BYTES)) {
+                ByteBuffer block = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+                for (int offset = 0; offset + HEADER_BYTES <= block.limit(); offset = getEndOffset(block, offset)) {
+                    if (!isValidRecord(block, offset)) {
+                        return false;
+                    }
+                }
+            }
+        }
+        return true;
+    }
+
+    private static boolean isValidRecord(ByteBuffer block, int offset) {
+        int endOffset = getEndOffset(block, offset);
+        if (endOffset > block.limit()) {
+            return false;
+        }
+        CRC32C checksum = new CRC32C();
+        int typeOffset = offset + HEADER_BYTES - 1;
+        checksum.update(block.slice(typeOffset, endOffset - typeOffset));
+        return maskChecksum(checksum) == block.getInt(offset);
+    }
+
+    private static int getEndOffset(ByteBuffer block, int recordOffset) {
+        return recordOffset + HEADER_BYTES + Short.toUnsignedInt(block.getShort(recordOffset + Integer.BYTES));
+    }
+
+    private static int maskChecksum(CRC32C checksum) {
+        return Integer.rotateRight((int) checksum.getValue(), CHECKSUM_ROTATION_BITS) + CHECKSUM_MASK_DELTA;
     }
 
     private static void checkBlocks(Path manifest) throws IOException {
@@ -72,7 +115,7 @@ public final class ManifestCheck {
             if (isZeroedRecord(block, offset)) {
                 return true;
             }
-            int endOffset = offset + HEADER_BYTES + Short.toUnsignedInt(block.getShort(offset + Integer.BYTES));
+            int endOffset = getEndOffset(block, offset);
             if (endOffset > block.limit() && hasWholeRecord(block, offset)) {
                 throw StorageException.forCorruption("a record of " + manifest + " has a wrong length");
             }
@@ -89,8 +132,7 @@ public final class ManifestCheck {
         CRC32C checksum = new CRC32C();
         for (int offset = recordOffset + HEADER_BYTES - 1; offset < block.limit(); offset++) {
             checksum.update(block.get(offset));
-            int masked = Integer.rotateRight((int) checksum.getValue(), CHECKSUM_ROTATION_BITS) + CHECKSUM_MASK_DELTA;
-            if (masked == block.getInt(recordOffset)) {
+            if (maskChecksum(checksum) == block.getInt(recordOffset)) {
                 return true;
             }
         }

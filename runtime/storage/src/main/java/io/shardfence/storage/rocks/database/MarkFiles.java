@@ -38,9 +38,12 @@ public final class MarkFiles {
         for (File file : Objects.requireNonNullElse(directory.toFile().listFiles(), new File[0])) {
             try {
                 updateMarks(loadFile(file.toPath()), marks -> marks.limitMarks(0, highestNumber));
-            } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
+            } catch (IOException | IllegalArgumentException | IndexOutOfBoundsException e) {
                 LoggerFactory.getLogger(MarkFiles.class)
-                        .warn("deleting the damaged file {}, so the next backup reads all rows of its shard", file);
+                        .warn(
+                                "deleting the damaged file {}, so the next backup reads all rows of its shard: {}",
+                                file,
+                                e.toString());
                 Files.delete(file.toPath());
             }
         }

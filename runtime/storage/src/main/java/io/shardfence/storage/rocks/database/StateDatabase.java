@@ -75,6 +75,7 @@ public final class StateDatabase {
     public final IngestionLinks ingestionLinks;
     public final TableNumbers tableNumbers;
     public final MarkFiles marks;
+    public final ManifestMarker manifestMarker;
     public final RocksDB rocks;
 
     /** The rows that bulk scans have read without RocksDB's merging iterator. */
@@ -95,6 +96,7 @@ public final class StateDatabase {
         level0Compactions = instance.registerResource(new Level0Compactions());
         compactionPriority = instance.registerResource(new CompactionPriority(level0Compactions));
         tableNumbers = instance.registerResource(new TableNumbers());
+        manifestMarker = instance.registerResource(new ManifestMarker(directory));
         marks = new MarkFiles(directory.resolve("marks"));
         rateLimiter = instance.registerResource(new RateLimiter(INITIAL_BYTES_PER_SECOND, RATE_REFILL_PERIOD_US));
         try {
@@ -134,10 +136,16 @@ public final class StateDatabase {
                 // Otherwise one failed flush or compaction makes the database read-only. The listener judges errors.
                 .setParanoidChecks(false)
                 .setListeners(List.of(
-                        instance.registerResource(listener), level0Compactions, compactionPriority, tableNumbers));
+                        instance.registerResource(listener),
+                        level0Compactions,
+                        compactionPriority,
+                        tableNumbers,
+                        manifestMarker));
         ingestionLinks = new IngestionLinks(directory);
+        repairManifest();
         restoreIngestedTable();
         rocks = instance.openDatabase();
+        manifestMarker.saveSyncedEnd();
         checkTableFiles();
     }
 
@@ -218,6 +226,14 @@ public final class StateDatabase {
             LoggerFactory.getLogger(StateDatabase.class)
                     .warn("cannot read the received file {}: {}", path, e.getMessage());
             return Optional.empty();
+        }
+    }
+
+    private void repairManifest() {
+        try {
+            ManifestMarker.repairManifest(directory);
+        } catch (IOException e) {
+            throw new StorageException("cannot restore the last page of the manifest in " + directory, e);
         }
     }
 

@@ -5,6 +5,7 @@ import io.shardfence.storage.rocks.database.BackgroundErrors;
 import io.shardfence.storage.rocks.database.LiveTable;
 import io.shardfence.storage.rocks.database.StateDatabase;
 import io.shardfence.storage.rocks.monitor.BackgroundMonitor;
+import java.util.ArrayList;
 import java.util.List;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactionOptions;
@@ -80,9 +81,12 @@ public final class ManualCompactions {
             options.setCompression(CompressionType.DISABLE_COMPRESSION_OPTION).setOutputFileSizeLimit(fileBytes);
             List<String> paths =
                     tables.stream().map(table -> table.path().toString()).toList();
-            return database.rocks
-                    .compactFiles(options, paths, tables.get(0).level(), 0, null)
-                    .size();
+            List<String> outputs = new ArrayList<>();
+            database.manifestMarker.runRemovingEdit(
+                    database.rocks,
+                    () -> outputs.addAll(database.rocks.compactFiles(
+                            options, paths, tables.get(0).level(), 0, null)));
+            return outputs.size();
         } catch (RocksDBException e) {
             return handleError(e) ? tables.size() : 0;
         }

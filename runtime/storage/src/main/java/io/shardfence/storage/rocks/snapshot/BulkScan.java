@@ -7,6 +7,7 @@ import io.shardfence.storage.table.ThreadCounters;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
@@ -50,6 +51,10 @@ final class BulkScan implements RowCursor.Visitor {
         ByteBuffer copy =
                 value.remaining() <= BUFFER_BYTES ? valueBuffer.clear() : ByteBuffer.allocate(value.remaining());
         return passRow(key, copy.put(value).flip());
+    }
+
+    FileChannel openFile(Path path) throws IOException {
+        return tableFiles.openStoreFile(path);
     }
 
     /** Such a read is paced by itself, so its wait does not count for RocksDB's reads. */

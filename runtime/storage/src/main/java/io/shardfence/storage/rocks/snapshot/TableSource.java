@@ -1,6 +1,5 @@
 package io.shardfence.storage.rocks.snapshot;
 
-import com.sun.nio.file.ExtendedOpenOption;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.storage.rocks.database.LiveTable;
 import io.shardfence.storage.rocks.database.TableEntries;
@@ -9,7 +8,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Options;
@@ -67,7 +65,7 @@ abstract class TableSource extends EntrySource implements AutoCloseable {
 
         LastLevel(LiveTable table, long snapshotSequence, BulkScan scan) throws IOException {
             super(table, snapshotSequence);
-            FileChannel file = FileChannel.open(table.path(), StandardOpenOption.READ, ExtendedOpenOption.DIRECT);
+            FileChannel file = scan.openFile(table.path());
             channel = file;
             try {
                 reader = new TableReader((offset, target) -> scan.readFully(file, offset, target), table.byteCount());

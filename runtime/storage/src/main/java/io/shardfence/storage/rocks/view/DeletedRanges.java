@@ -128,7 +128,11 @@ public final class DeletedRanges {
         List<byte[]> bounds = unlinkableRanges.stream()
                 .flatMap(range -> Stream.of(range.start(), range.end()))
                 .toList();
-        database.rocks.deleteFilesInRanges(database.rocks.getDefaultColumnFamily(), bounds, false);
+        if (!bounds.isEmpty()) {
+            database.manifestMarker.runRemovingEdit(
+                    database.rocks,
+                    () -> database.rocks.deleteFilesInRanges(database.rocks.getDefaultColumnFamily(), bounds, false));
+        }
         // Adjacent chunks become one entry, and no snapshot or crash can need their rows any more.
         unlinkableRanges.forEach(range -> ranges.put(range, 0L));
         if (!changed && ranges.size() < publishedRanges.size()) {

@@ -81,6 +81,10 @@ public final class Flusher {
     public void poll() throws RocksDBException {
         boolean flushing = database.rocks.getLongProperty("rocksdb.num-immutable-mem-table") > 0;
         if (!flushing) {
+            if (!runningCallbacks.isEmpty()) {
+                // They let the log discard the flushed entries.
+                database.manifestMarker.saveSyncedEnd();
+            }
             durableSequence = runningSequence;
             views.recordFlushEnd();
             runningCallbacks.forEach(Runnable::run);

@@ -3,7 +3,6 @@ package io.shardfence.storage.rocks.write;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.StoreSnapshot;
 import io.shardfence.storage.rocks.database.BackgroundErrors;
-import io.shardfence.storage.rocks.database.ManifestMarker;
 import io.shardfence.storage.rocks.database.RocksExtensions;
 import io.shardfence.storage.rocks.database.StateDatabase;
 import io.shardfence.storage.rocks.database.StoreRecord;
@@ -303,7 +302,7 @@ public final class StoreWriter {
         try {
             retryWhileDiskIsFull(() -> database.ingestionLinks.createLinks(tables));
             retryWhileDiskIsFull(() -> ingestAfterNeededFlush(tables.size(), ingestion.isStoreFile()));
-            ManifestMarker.writeMarker(database.directory);
+            database.manifestMarker.saveSyncedEnd();
             return true;
         } catch (RocksDBException | IOException e) {
             if (ingestion.isStoreFile()

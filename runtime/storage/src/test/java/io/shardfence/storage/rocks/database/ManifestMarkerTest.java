@@ -10,10 +10,12 @@ import io.shardfence.storage.rocks.SmallStores;
 import io.shardfence.storage.rocks.StoreDriver;
 import java.io.File;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -52,7 +54,16 @@ class ManifestMarkerTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void lostIngestionRecordIsCorruptionAndDeletesNoTableFile(boolean isZeroed) throws IOException {
+    void lostIngestionRecordIsRestored(boolean isZeroed) throws IOException {
+        damageManifest(ingestionOffset, isZeroed);
+
+        expectIngestedRowsAtTwoStarts();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lostIngestionRecordOfRelease070IsCorruptionAndDeletesNoTableFile(boolean isZeroed) throws IOException {
+        writeMarkerOfRelease070();
         List<File> tables = StoreDriver.listTableFiles(directory);
         damageManifest(ingestionOffset, isZeroed);
 
@@ -81,13 +92,29 @@ class ManifestMarkerTest {
 
     @Test
     void damagedMarkerIsIgnored() throws IOException {
-        Path marker = directory.resolve("state/manifest.synced");
+        Path marker = directory.resolve("state/manifest.tail");
         byte[] bytes = Files.readAllBytes(marker);
-        // The index is in the synced length.
-        bytes[Long.BYTES + 1] ^= 1;
+        // The indexes are in the synced length of each slot.
+        bytes[Integer.BYTES + Long.BYTES + 6] ^= 1;
+        bytes[bytes.length / 2 + Integer.BYTES + Long.BYTES + 6] ^= 1;
         Files.write(marker, bytes);
 
         expectIngestedRowsAtTwoStarts();
+    }
+
+    private void writeMarkerOfRelease070() throws IOException {
+        CRC32C tailChecksum = new CRC32C();
+        tailChecksum.update(Arrays.copyOfRange(manifestBytes, Math.max(0, flushOffset - 4096), flushOffset));
+        ByteBuffer marker = ByteBuffer.allocate(24)
+                .putLong(Long.parseLong(manifest.toFile().getName().replace("MANIFEST-", "")))
+                .putLong(flushOffset)
+                .putInt((int) tailChecksum.getValue());
+        CRC32C checksum = new CRC32C();
+        checksum.update(marker.array(), 0, marker.position());
+        Files.write(
+                directory.resolve("state/manifest.synced"),
+                marker.putInt((int) checksum.getValue()).array());
+        Files.delete(directory.resolve("state/manifest.tail"));
     }
 
     /** Zeroes the manifest from the record at {@code recordOffset} on, or truncates it inside that record. */
