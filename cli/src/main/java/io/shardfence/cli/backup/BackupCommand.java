@@ -84,17 +84,15 @@ public final class BackupCommand extends ChangeCommand {
         }
         destination.checkOptions(repositoryOptions);
         if (output == null) {
-            addToRepository(admin);
-            return ExitCodes.OK;
+            return addToRepository(admin);
         }
         try (SignalGuard unused = new SignalGuard();
                 Backup backup = Backup.prepareDirectory(output)) {
-            downloadSnapshots(admin, backup, output);
+            return downloadSnapshots(admin, backup, output);
         }
-        return ExitCodes.OK;
     }
 
-    private void addToRepository(AdminClient admin) throws IOException, InterruptedException {
+    private int addToRepository(AdminClient admin) throws IOException, InterruptedException {
         try (Repository repository = destination.openRepository(repositoryOptions, getClusterFile(), admin)) {
             var command = io.shardfence.protocol.wire.Command.newBuilder().setId(getId("backup"));
             command.getBeginRepositoryJobBuilder()
@@ -106,11 +104,13 @@ public final class BackupCommand extends ChangeCommand {
             JobLauncher.requireVisibleBackup(repository, result);
             Map<String, Object> tree = BackupReports.createResultTree(repository, result);
             tree.put("job", job.getId());
+            int exitCode = BackupReports.reportDefect(result.getBackup(), tree, this::printNotice);
             printResult(tree, () -> BackupReports.formatUpload(result.getBackup()));
+            return exitCode;
         }
     }
 
-    private void downloadSnapshots(AdminClient admin, Backup backup, Path directory)
+    private int downloadSnapshots(AdminClient admin, Backup backup, Path directory)
             throws IOException, InterruptedException {
         List<ShardfenceClient> clients = Stream.generate(() -> ShardfenceClient.connect(getClusterFile(), getTimeout()))
                 .limit(getClientCount())
@@ -118,20 +118,29 @@ public final class BackupCommand extends ChangeCommand {
         try (BackupCut cut = new BackupCut(clients.get(0), stopId, List.of())) {
             StatusReply status = takeCut(admin, clients.get(0), cut);
             BackupSet snapshots = backup.writeSnapshots(clients, cut, status, stopId);
-            Outcome recorded =
-                    BackupEvents.recordEvent(admin, stopId, BackupEvent.BACKUP_EVENT_FINISH, status.getTimeUs());
-            if (recorded.getStatus() != OutcomeStatus.OUTCOME_STATUS_OK) {
-                printNotice("warning: the backup age metric may not count this backup: " + recorded.getReason());
-            }
             Map<String, Object> tree = BackupReports.createTree(directory, snapshots);
             tree.put("unconfirmed_shards", cut.listUnconfirmedShards());
-            if (!cut.listUnconfirmedShards().isEmpty()) {
-                printNotice("warning: no second replica has confirmed some rows of shards "
-                        + cut.listUnconfirmedShards() + ", which had only one live replica");
+            int exitCode = ExitCodes.OK;
+            if (cut.listUnconfirmedShards().isEmpty()) {
+                recordFinish(admin, status);
+            } else {
+                exitCode = BackupReports.reportRejection(
+                        "the snapshots may lack rows of shards " + cut.listUnconfirmedShards()
+                                + ", which no second replica has confirmed; keep the earlier backups, and take another once they have two live replicas",
+                        tree,
+                        this::printNotice);
             }
             printReport(tree, BackupReports.formatSummary("wrote and verified", directory, snapshots));
+            return exitCode;
         } finally {
             clients.forEach(ShardfenceClient::close);
+        }
+    }
+
+    private void recordFinish(AdminClient admin, StatusReply status) {
+        Outcome recorded = BackupEvents.recordEvent(admin, stopId, BackupEvent.BACKUP_EVENT_FINISH, status.getTimeUs());
+        if (recorded.getStatus() != OutcomeStatus.OUTCOME_STATUS_OK) {
+            printNotice("warning: the backup age metric may not count this backup: " + recorded.getReason());
         }
     }
 

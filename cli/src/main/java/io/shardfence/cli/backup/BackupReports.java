@@ -5,15 +5,18 @@ import io.shardfence.api.backup.RowCounter;
 import io.shardfence.backup.job.JobReports;
 import io.shardfence.backup.repository.Catalog;
 import io.shardfence.backup.repository.Repository;
+import io.shardfence.cli.support.ExitCodes;
 import io.shardfence.cli.support.Sizes;
 import io.shardfence.cli.support.Text;
 import io.shardfence.protocol.Histories;
+import io.shardfence.protocol.Repositories;
 import io.shardfence.protocol.wire.BackupManifest;
 import io.shardfence.protocol.wire.BackupSummary;
 import io.shardfence.protocol.wire.JobResult;
 import io.shardfence.routing.SnapshotSink.Header;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** What the backup commands print. */
 final class BackupReports {
@@ -79,6 +82,24 @@ final class BackupReports {
 
     static String formatCounts(RowCounter counter) {
         return Text.formatCount(counter.getRowCount(), "row") + ", " + Sizes.formatBytes(counter.getByteCount());
+    }
+
+    /** For a backup that the user has named. */
+    static void warnOfDefect(BackupManifest manifest, Consumer<String> notices) {
+        Catalog.findDefect(manifest).ifPresent(defect -> notices.accept("warning: " + defect));
+    }
+
+    /** Returns the exit code of a command that has added or verified {@code backup}, and gives {@code tree} the matching outcome. */
+    static int reportDefect(BackupSummary backup, Map<String, Object> tree, Consumer<String> notices) {
+        return Repositories.findDefect(backup)
+                .map(defect -> reportRejection(defect, tree, notices))
+                .orElse(ExitCodes.OK);
+    }
+
+    static int reportRejection(String reason, Map<String, Object> tree, Consumer<String> notices) {
+        notices.accept("rejected: " + reason);
+        tree.put("outcome", Map.of("status", "rejected", "reason", reason));
+        return ExitCodes.REFUSED;
     }
 
     static String formatKind(BackupSummary backup) {

@@ -74,7 +74,7 @@ public final class ExportCommand extends ClusterCommand {
         }
         RowSelection selection = selectionOptions.createSelection();
         try (Repository repository = repositoryOptions.openRepository()) {
-            BackupManifest manifest = repositoryOptions.readManifestForRestore(repository);
+            BackupManifest manifest = repositoryOptions.readManifestForRestore(repository, this::printNotice);
             recordLocalCommand(
                     "export",
                     "backup " + manifest.getBackupId() + " in "
@@ -84,7 +84,9 @@ public final class ExportCommand extends ClusterCommand {
             if (baseBackupId == null) {
                 return writeRows(export::readRows, selection, manifest);
             }
-            BackupReader base = new BackupReader(repository, new Catalog(repository).readManifest(baseBackupId));
+            BackupManifest baseManifest = new Catalog(repository).readManifest(baseBackupId);
+            BackupReports.warnOfDefect(baseManifest, this::printNotice);
+            BackupReader base = new BackupReader(repository, baseManifest);
             return writeRows(writer -> export.readChanges(base, writer), selection, manifest);
         }
     }

@@ -30,6 +30,7 @@ final class ListBackupsCommand extends OfflineCommand {
                 try {
                     catalog.findManifest(id).ifPresent(manifest -> {
                         trees.add(BackupReports.createManifestTree(manifest));
+                        BackupReports.warnOfDefect(manifest, this::printNotice);
                         table.addRow(
                                 id,
                                 Text.formatTime(manifest.getTimeUs()),

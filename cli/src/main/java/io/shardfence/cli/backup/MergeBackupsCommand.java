@@ -1,7 +1,6 @@
 package io.shardfence.cli.backup;
 
 import io.shardfence.backup.repository.Repository;
-import io.shardfence.cli.support.ExitCodes;
 import io.shardfence.cli.support.Sizes;
 import io.shardfence.protocol.wire.BeginRepositoryJobCommand;
 import io.shardfence.protocol.wire.MergeSpec;
@@ -24,13 +23,12 @@ final class MergeBackupsCommand extends RepositoryJobCommand {
     @Override
     public Integer call() throws IOException, InterruptedException {
         try (Repository repository = repositoryOptions.openRepository()) {
-            runJob(
+            return runJob(
                     repository,
                     BeginRepositoryJobCommand.newBuilder()
                             .setMerge(MergeSpec.newBuilder().setAll(all)),
                     result -> formatSummary(result.getMerge()));
         }
-        return ExitCodes.OK;
     }
 
     private static String formatSummary(MergeSummary merge) {

@@ -1,7 +1,6 @@
 package io.shardfence.cli.backup;
 
 import io.shardfence.backup.repository.Repository;
-import io.shardfence.cli.support.ExitCodes;
 import io.shardfence.cli.support.Text;
 import io.shardfence.protocol.wire.BeginRepositoryJobCommand;
 import io.shardfence.protocol.wire.PinSummary;
@@ -33,13 +32,12 @@ final class PruneBackupsCommand extends RepositoryJobCommand {
     public Integer call() throws IOException, InterruptedException {
         PruneSpec.Builder spec = retentionOptions.createSpec().addAllDelete(forcedIds);
         try (Repository repository = repositoryOptions.openRepository()) {
-            runJob(repository, BeginRepositoryJobCommand.newBuilder().setPrune(spec), result -> {
+            return runJob(repository, BeginRepositoryJobCommand.newBuilder().setPrune(spec), result -> {
                 reportProtectedBackups(result.getPrune());
                 return "deleted " + Text.formatCount(result.getPrune().getDeletedCount(), "backup") + ", and kept "
                         + result.getPrune().getKeptCount();
             });
         }
-        return ExitCodes.OK;
     }
 
     private void reportProtectedBackups(PruneSummary result) {

@@ -2,6 +2,7 @@ package io.shardfence.cli.backup;
 
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.admin.AdminException;
+import io.shardfence.api.backup.Failures;
 import io.shardfence.backup.job.JobLauncher;
 import io.shardfence.backup.job.RepositoryTasks;
 import io.shardfence.backup.job.SubmittedJob;
@@ -32,7 +33,11 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** A command that runs as a job on the servers if it is given a cluster that can do so, and otherwise in this process. */
+/**
+ * A command that runs as a job on the servers, or with {@code --local} in this process. Only the log orders an abort and a job's effect,
+ * and only a cluster shows that the repository is its own. So no failure turns a prune or a merge into local work, and a verification,
+ * which changes no backup, becomes local only before the command has named a job to abort.
+ */
 abstract class RepositoryJobCommand extends CliCommand {
     @Mixin
     private ClusterOption cluster;
@@ -53,10 +58,13 @@ abstract class RepositoryJobCommand extends CliCommand {
             description = "How long the job retries each step (default: 30s).")
     private Duration timeout = AdminClient.DEFAULT_TIMEOUT;
 
-    /** Runs {@code job}, and prints its result, of which {@code reporter} prints any warnings and returns the text. */
-    final void runJob(
-            Repository repository, BeginRepositoryJobCommand.Builder job, Function<JobResult, String> reporter)
+    /** Runs {@code job}, and prints its result, of which {@code reporter} prints any warnings and returns the text. Returns the exit code. */
+    final int runJob(Repository repository, BeginRepositoryJobCommand.Builder job, Function<JobResult, String> reporter)
             throws IOException, InterruptedException {
+        if (job.hasPrune() && !local && !cluster.isPresent()) {
+            throw new IllegalArgumentException(
+                    "a prune runs as a job of the repository's cluster; give --cluster, or --local to delete in this process");
+        }
         String jobId =
                 id != null ? id : CommandIds.generateId(job.getSpecCase().name().toLowerCase(Locale.ROOT));
         Optional<JobResult> remoteResult =
@@ -76,37 +84,49 @@ abstract class RepositoryJobCommand extends CliCommand {
         String text = reporter.apply(result);
         Map<String, Object> tree = BackupReports.createResultTree(repository, result);
         remoteResult.ifPresent(unused -> tree.put("job", jobId));
+        int exitCode = BackupReports.reportDefect(result.getBackup(), tree, this::printNotice);
         printResult(tree, () -> text);
+        return exitCode;
     }
 
-    /** Returns empty if no server has begun the work. */
+    /** Returns empty for a verification that this process must do. */
     private Optional<JobResult> runOnServers(Repository repository, String jobId, BeginRepositoryJobCommand job)
-            throws InterruptedException {
+            throws IOException, InterruptedException {
         ClusterFile clusterFile;
         AdminClient connected;
         try {
             clusterFile = cluster.loadClusterFile();
             connected = AdminClient.connect(clusterFile);
         } catch (ConfigException e) {
+            if (!job.hasVerify()) {
+                throw e;
+            }
             return reportFallback(String.valueOf(e.getMessage()));
         }
         try (AdminClient admin = connected.withTimeout(timeout)) {
             JobLauncher launcher = new JobLauncher(admin, clusterFile, timeout);
             // Only the coordinators know whether the job of a given id has been aborted, or has already run.
             Optional<String> obstacle = launcher.findObstacle(repository)
-                    .or(() -> id == null ? launcher.findContactFailure() : Optional.empty());
-            if (obstacle.isPresent()) {
+                    .or(() -> job.hasVerify() && id == null ? launcher.findContactFailure() : Optional.empty());
+            if (obstacle.isPresent() && job.hasVerify()) {
                 return reportFallback(obstacle.get());
+            } else if (obstacle.isPresent()) {
+                throw Failures.createRejected(obstacle.get());
             }
             SubmittedJob submitted;
             try {
                 submitted =
                         launcher.submitJob(Command.newBuilder().setId(jobId).setBeginRepositoryJob(job), repository);
             } catch (IOException e) {
+                if (!job.hasVerify()) {
+                    throw e;
+                }
                 return reportFallback("it cannot write to the repository: " + e.getMessage());
             } catch (AdminException e) {
                 // An abort has barred the id, or it names another command. Doing the work here would ignore that.
-                if (id != null || e.getOutcome().getStatus() == OutcomeStatus.OUTCOME_STATUS_INVALID) {
+                if (!job.hasVerify()
+                        || id != null
+                        || e.getOutcome().getStatus() == OutcomeStatus.OUTCOME_STATUS_INVALID) {
                     throw e;
                 }
                 return reportFallback(e.getOutcome().getReason());
@@ -114,9 +134,10 @@ abstract class RepositoryJobCommand extends CliCommand {
             printNotice("the job goes on without this command; to end it, run: "
                     + cluster.formatCommand("abort " + Text.quoteForShell(jobId)));
             Job ended = new JobWatcher(admin, getErr()).awaitEnd(submitted);
-            return JobLauncher.isUnstarted(ended)
-                    ? reportFallback(ended.getFailure().getReason())
-                    : Optional.of(SubmittedJob.requireResult(ended));
+            if (JobLauncher.isUnstarted(ended)) {
+                printNotice("the job has changed nothing; if the servers cannot use the repository, pass --local");
+            }
+            return Optional.of(SubmittedJob.requireResult(ended));
         }
     }
 

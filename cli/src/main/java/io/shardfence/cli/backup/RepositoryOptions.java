@@ -12,6 +12,7 @@ import io.shardfence.protocol.wire.RepositoryAccess;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -73,14 +74,16 @@ class RepositoryOptions {
             return time != null || findBackupId().isPresent();
         }
 
-        /** Without {@code --backup} or {@code --as-of}, it refuses a repository with several histories. */
-        BackupManifest readManifestForRestore(Repository repository) throws IOException {
+        /** Without {@code --backup}, it refuses a backup that may lack rows. Without {@code --as-of} too, it refuses several histories. */
+        BackupManifest readManifestForRestore(Repository repository, Consumer<String> notices) throws IOException {
             Catalog catalog = new Catalog(repository);
             if (time != null) {
                 return BackupsByTime.selectBackup(catalog, Times.parseTime("--as-of", time));
             }
-            return catalog.readManifestForRestore(
+            BackupManifest manifest = catalog.readManifestForRestore(
                     (selectsBackup() ? findBackupId() : catalog.selectDefaultBackupId()).orElse(null));
+            BackupReports.warnOfDefect(manifest, notices);
+            return manifest;
         }
     }
 

@@ -148,7 +148,7 @@ public final class RestoreCommand extends ChangeCommand {
 
     private int restoreRepository(AdminClient admin) throws IOException, InterruptedException {
         try (Repository repository = Repository.open(repositoryOptions.createAllowedAccess(getClusterFile()))) {
-            BackupManifest manifest = repositoryOptions.readManifestForRestore(repository);
+            BackupManifest manifest = repositoryOptions.readManifestForRestore(repository, this::printNotice);
             RepositoryRestore source =
                     new RepositoryRestore(createJobs(admin), repository, manifest, unpinned, this::printNotice);
             printNotice("found every file of " + BackupReports.formatBackup(manifest));

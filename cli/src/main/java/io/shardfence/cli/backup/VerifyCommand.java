@@ -44,10 +44,9 @@ public final class VerifyCommand extends RepositoryJobCommand {
             throw new IllegalArgumentException("--new needs --repository");
         } else if (directory != null) {
             verifyDirectory(directory);
-        } else {
-            verifyRepository();
+            return ExitCodes.OK;
         }
-        return ExitCodes.OK;
+        return verifyRepository();
     }
 
     private void verifyDirectory(Path source) throws IOException, InterruptedException {
@@ -57,7 +56,7 @@ public final class VerifyCommand extends RepositoryJobCommand {
                 () -> BackupReports.formatSummary("verified", source, backup));
     }
 
-    private void verifyRepository() throws IOException, InterruptedException {
+    private int verifyRepository() throws IOException, InterruptedException {
         if (repositoryOptions.findBackupId().filter(String::isEmpty).isPresent()) {
             throw new IllegalArgumentException("--backup must not be empty");
         }
@@ -66,7 +65,7 @@ public final class VerifyCommand extends RepositoryJobCommand {
                 .setQuick(quick)
                 .setOnlyNew(onlyNew && !quick);
         try (Repository repository = repositoryOptions.openRepository()) {
-            runJob(repository, BeginRepositoryJobCommand.newBuilder().setVerify(spec), this::formatResult);
+            return runJob(repository, BeginRepositoryJobCommand.newBuilder().setVerify(spec), this::formatResult);
         }
     }
 

@@ -20,7 +20,7 @@ class PruneFallbackTest {
     Path directory;
 
     @Test
-    void pruneRunsWithoutTheCoordinatorsOnlyIfItNamesNoJob() {
+    void pruneRunsWithoutTheCoordinatorsOnlyIfItIsLocal() {
         String repository = "--repository=" + directory.resolve("repository");
         cluster.runJson(0, "backup", repository);
         cluster.runJson(0, "backup", repository);
@@ -28,9 +28,10 @@ class PruneFallbackTest {
         cluster.killNode("coordinator-1");
 
         cluster.runJson(75, "backup", "prune", repository, "--keep=1", "--timeout=2s", "--id=aborted");
+        cluster.runJson(75, "backup", "prune", repository, "--keep=1", "--timeout=2s");
         assertThat(directory.resolve("repository/backups").toFile().list()).hasSize(2);
 
-        assertThat(cluster.runJson(0, "backup", "prune", repository, "--keep=1", "--timeout=2s")
+        assertThat(cluster.runJson(0, "backup", "prune", repository, "--keep=1", "--local")
                         .get("deleted"))
                 .hasSize(1);
     }

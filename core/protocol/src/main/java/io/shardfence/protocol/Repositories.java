@@ -4,6 +4,7 @@ import io.shardfence.protocol.wire.BackupEvent;
 import io.shardfence.protocol.wire.BackupSummary;
 import io.shardfence.protocol.wire.KnownRepository;
 import io.shardfence.protocol.wire.RepositoryAccess;
+import io.shardfence.protocol.wire.RepositoryJobState;
 import io.shardfence.protocol.wire.RepositoryLocation;
 import io.shardfence.protocol.wire.RepositorySecrets;
 import java.util.Optional;
@@ -14,6 +15,9 @@ public final class Repositories {
 
     /** One task makes requests for this many shards. For 4,000, one server would take minutes. */
     public static final int GROUP_SHARD_COUNT = 32;
+
+    /** Begins the reason of a prune that has found the newest backups damaged. */
+    public static final String NO_INTACT_BACKUP = "no backup to keep is intact";
 
     /** The limit of a text in a command. */
     private static final int MAX_KNOWN_LOCATION_LENGTH = 1_024;
@@ -39,6 +43,13 @@ public final class Repositories {
                             + ", which no second replica has confirmed; once they have two live replicas, the next `shardfence backup` uploads them again");
         }
         return Optional.empty();
+    }
+
+    /** Returns the backup whose files a verification or a merge in {@code state} reads, or the empty string. */
+    public static String getReadBackupId(RepositoryJobState state) {
+        return state.hasVerify()
+                ? state.getVerify().getBackup().getBackup()
+                : state.getMerge().getBackupId();
     }
 
     public static RepositoryLocation getLocation(RepositoryAccess access) {

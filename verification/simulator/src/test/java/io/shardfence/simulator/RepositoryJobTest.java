@@ -372,11 +372,12 @@ class RepositoryJobTest {
         repository.damageFullBackup("backup-00000");
         assertThat(sendRequest(repository.createScheduleRequest("on", 20_000)))
                 .isEqualTo(OutcomeStatus.OUTCOME_STATUS_OK);
+        dropsCall = call -> call.getTask().getPrepareBackup().getFull();
         simulation.getScheduler().runFor(12_000);
         assertThat(simulation.readStatus().getBackupSchedule().getProblemsList())
-                .singleElement()
-                .asString()
-                .contains("backup-00000 is corrupt");
+                .satisfiesExactly(
+                        problem -> assertThat(problem).contains("newest backup is damaged"),
+                        problem -> assertThat(problem).contains("backup-00000 is corrupt"));
         // Without a later verification, only the full backup itself can end the need for one.
         dropsCall = call -> call.getTask().hasPlanVerify();
         crashCoordinatorLeader();

@@ -23,6 +23,10 @@ public final class BackupScheduler {
     private static final long CHECK_INTERVAL_MS = 200;
 
     private static final long MAX_RETRY_DELAY_US = 60_000_000;
+    /** An unconfirmed backup is repeated after this at the latest, because its shards may have been repaired. */
+    private static final long DEFECT_RETRY_DELAY_US = 1_800_000_000;
+
+    private static final int MAX_IMMEDIATE_REPLACEMENT_COUNT = 2;
     /** A verification or a prune begins no sooner than this many times the duration of the previous one after that began. */
     private static final int CHECK_DUTY_DIVISOR = 10;
 
@@ -43,6 +47,12 @@ public final class BackupScheduler {
             if (state.schedule.isSuspended()) {
                 described.addProblems(
                         "it is suspended, because the cluster has begun a new history; to resume it, run `shardfence backup schedule` again");
+            }
+            if (record.getNeedsFullBackup()) {
+                described
+                        .clearCutTimeUs()
+                        .addProblems(
+                                "its newest backup is damaged, so it prunes nothing until it has taken a full one");
             }
             if (!record.getBackupFailure().isEmpty()) {
                 described.addProblems("its last backup failed: " + record.getBackupFailure());
@@ -77,7 +87,14 @@ public final class BackupScheduler {
     private void beginBackupIfDue(BackupScheduleState record) {
         Job last = getJob(context.state(), record.getBackupJob());
         long everyUs = 1_000 * record.getSchedule().getEveryMs();
-        long dueUs = record.getCutTimeUs() + everyUs - everyUs / 4 - 2 * record.getDurationUs();
+        // A backup with a defect leaves the cut time as it was.
+        long lastCutUs = Math.max(record.getCutTimeUs(), record.getPublishTimeUs() - record.getDurationUs());
+        long dueUs = lastCutUs + everyUs - everyUs / 4 - 2 * record.getDurationUs();
+        if (record.getNeedsFullBackup() && mayReplaceAtOnce(record, last)) {
+            dueUs = 0;
+        } else if (lastCutUs > record.getCutTimeUs()) {
+            dueUs = Math.min(dueUs, record.getPublishTimeUs() + DEFECT_RETRY_DELAY_US);
+        }
         if (!last.hasResult()) {
             dueUs = Math.max(dueUs, last.getEndTimeUs() + Math.min(MAX_RETRY_DELAY_US, everyUs / 10));
         }
@@ -86,6 +103,13 @@ public final class BackupScheduler {
                     record.getSchedule().getBackup().toBuilder().setFull(record.getNeedsFullBackup());
             beginJob(record, BeginRepositoryJobCommand.newBuilder().setBackup(spec));
         }
+    }
+
+    /** No prune runs meanwhile, so a store that damages every full backup would be filled by them. Below version 9 nothing counts them. */
+    private boolean mayReplaceAtOnce(BackupScheduleState record, Job last) {
+        return context.state().schedule.isVersion9()
+                ? record.getReplacementCount() < MAX_IMMEDIATE_REPLACEMENT_COUNT
+                : !last.hasResult() || last.getResult().getBackup().getIncremental();
     }
 
     /** A merge of the oldest layer can take hours, so a second one may merge the layers that are added meanwhile. */
@@ -108,6 +132,7 @@ public final class BackupScheduler {
         }
         if (record.getSchedule().hasRetention()
                 && verify.hasResult()
+                && !record.getNeedsFullBackup()
                 && prune.getBeginTimeUs() < verify.getEndTimeUs()
                 && mayRepeat(prune)) {
             beginJob(

@@ -71,6 +71,12 @@ final class RepositoryJobActions {
         if (active == null || !active.isRepositoryJob() || active.isPaused() || state.isRolledBack()) {
             return false;
         }
+        if (step.getCommits()
+                && active.repositoryJob.getCommitTimeUs() == 0
+                && state.schedule.blocksPrune(active.repositoryJob.getCommand())) {
+            failJob(active, Outcomes.createRetryable("another job has found damage, so nothing was deleted"));
+            return false;
+        }
         RepositoryJobRecord.Builder record = active.repositoryJob.toBuilder();
         Job.Builder job = active.job.toBuilder();
         if (step.hasState()) {

@@ -1,9 +1,12 @@
 package io.shardfence.coordinator.state;
 
 import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.Repositories;
 import io.shardfence.protocol.Topologies;
+import io.shardfence.protocol.env.VersionRange;
 import io.shardfence.protocol.wire.BackupSchedule;
 import io.shardfence.protocol.wire.BackupScheduleState;
+import io.shardfence.protocol.wire.BackupSummary;
 import io.shardfence.protocol.wire.BeginRepositoryJobCommand;
 import io.shardfence.protocol.wire.CoordinatorCheckpoint;
 import io.shardfence.protocol.wire.Job;
@@ -66,11 +69,17 @@ public final class ScheduleActions {
         return Outcomes.createOk().build();
     }
 
-    /** Returns false for a scheduled job that was proposed before its schedule was replaced or suspended. */
+    /** Returns whether {@code job} is a scheduled prune, and the schedule has found damage since it was proposed. */
+    boolean blocksPrune(BeginRepositoryJobCommand job) {
+        return isVersion9() && job.hasPrune() && job.getSubmission().getScheduled() && record.getNeedsFullBackup();
+    }
+
+    /** Returns false for a scheduled job that was proposed before its schedule was replaced or suspended, or had found damage. */
     boolean admitJob(String id, BeginRepositoryJobCommand job) {
         if (!job.getSubmission().getScheduled()) {
             return true;
         } else if (isSuspended()
+                || blocksPrune(job)
                 || !job.getSubmission()
                         .getMarker()
                         .equals(record.getSchedule().getSubmission().getMarker())) {
@@ -94,32 +103,67 @@ public final class ScheduleActions {
     }
 
     void onJobEnded(Job job, RepositoryJobRecord jobRecord) {
-        if (List.of(record.getVerifyJob(), record.getMergeJob(), record.getEarlierMergeJob())
-                        .contains(job.getId())
-                && job.getFailure().getStatus() == OutcomeStatus.OUTCOME_STATUS_REJECTED) {
+        BackupScheduleState.Builder updated = record.toBuilder();
+        if (hasFoundDamage(job, jobRecord)) {
             // An increment on a damaged layer cannot be restored either.
-            record = record.toBuilder().setNeedsFullBackup(true).build();
-        }
-        if (!job.getId().equals(record.getBackupJob())) {
-            return;
-        }
-        BackupScheduleState.Builder updated =
-                record.toBuilder().setBackupFailure(job.getFailure().getReason());
-        if (job.hasResult()) {
-            updated.setBackup(job.getResult().getBackup().getBackup())
-                    .setCutTimeUs(jobRecord.getState().getBackup().getTimeUs())
-                    .setNeedsFullBackup(record.getNeedsFullBackup()
-                            && job.getResult().getBackup().getIncremental())
-                    .setNeedsMerge(job.getResult().getBackup().getNeedsMerge())
-                    .setPublishTimeUs(job.getEndTimeUs())
-                    .setDurationUs(job.getEndTimeUs() - job.getBeginTimeUs());
-            records.deleteOldRecords(List.of(
-                    record.getBackupJob(),
-                    record.getVerifyJob(),
-                    record.getPruneJob(),
-                    record.getMergeJob(),
-                    record.getEarlierMergeJob()));
+            updated.setNeedsFullBackup(true);
+        } else if (job.getId().equals(record.getVerifyJob())
+                && job.hasResult()
+                && job.getBeginTimeUs() >= record.getFullPublishTimeUs()) {
+            updated.clearReplacementCount();
+        } else if (job.getId().equals(record.getBackupJob())) {
+            updated.setBackupFailure(job.getFailure().getReason());
+            if (job.hasResult()) {
+                recordPublication(updated, job, jobRecord.getState().getBackup().getTimeUs());
+            }
         }
         record = updated.build();
+    }
+
+    private boolean hasFoundDamage(Job job, RepositoryJobRecord jobRecord) {
+        if (job.getFailure().getStatus() != OutcomeStatus.OUTCOME_STATUS_REJECTED
+                || job.getBeginTimeUs() < record.getFullPublishTimeUs()) {
+            return false;
+        } else if (List.of(record.getVerifyJob(), record.getMergeJob(), record.getEarlierMergeJob())
+                .contains(job.getId())) {
+            return true;
+        } else if (!isVersion9()
+                || !record.hasSchedule()
+                || !jobRecord
+                        .getCommand()
+                        .getRepository()
+                        .getRepositoryId()
+                        .equals(record.getSchedule().getRepository().getRepositoryId())) {
+            return false;
+        }
+        String damagedId = Repositories.getReadBackupId(jobRecord.getState());
+        return damagedId.isEmpty()
+                ? job.getFailure().getReason().startsWith(Repositories.NO_INTACT_BACKUP)
+                : damagedId.compareTo(record.getBackup()) >= 0;
+    }
+
+    private void recordPublication(BackupScheduleState.Builder updated, Job job, long cutTimeUs) {
+        BackupSummary backup = job.getResult().getBackup();
+        Optional<String> defect = Repositories.findDefect(backup).filter(unused -> isVersion9());
+        defect.ifPresentOrElse(updated::setBackupFailure, () -> updated.setCutTimeUs(cutTimeUs));
+        if (isVersion9() && !backup.getIncremental()) {
+            updated.setFullPublishTimeUs(job.getEndTimeUs())
+                    .setReplacementCount(record.getReplacementCount() + (record.getNeedsFullBackup() ? 1 : 0));
+        }
+        updated.setBackup(backup.getBackup())
+                .setNeedsFullBackup(record.getNeedsFullBackup() && backup.getIncremental())
+                .setNeedsMerge(backup.getNeedsMerge())
+                .setPublishTimeUs(job.getEndTimeUs())
+                .setDurationUs(job.getEndTimeUs() - job.getBeginTimeUs());
+        records.deleteOldRecords(List.of(
+                record.getBackupJob(),
+                record.getVerifyJob(),
+                record.getPruneJob(),
+                record.getMergeJob(),
+                record.getEarlierMergeJob()));
+    }
+
+    public boolean isVersion9() {
+        return Topologies.getClusterVersion(state.getTopology()) >= VersionRange.VERSION_9;
     }
 }

@@ -18,14 +18,15 @@ import java.util.Optional;
 
 /** Submits backup, verify and prune jobs for the CLI and the HTTP routes. {@code timeout} is also that of each job. */
 public record JobLauncher(AdminClient admin, ClusterFile clusterFile, Duration timeout) {
-    /** After this, a verify or prune goes on without the cluster. */
+    /** After this, a verification goes on without the cluster. */
     private static final Duration CONTACT_TIMEOUT = Duration.ofSeconds(5);
 
     /** Returns why the servers should not verify or prune {@code repository}, if they should not. */
     public Optional<String> findObstacle(Repository repository) {
         RepositoryAccess access = repository.getAccess();
         if (!clusterFile.clusterId().equals(repository.getClusterId())) {
-            return Optional.of("the repository is that of cluster " + repository.getClusterId());
+            return Optional.of(access.getLocation() + " holds the backups of cluster " + repository.getClusterId()
+                    + ", not of " + clusterFile.clusterId());
         }
         return clusterFile.findRepositoryRefusal(access.getLocation(), access.getS3Endpoint());
     }
@@ -61,7 +62,7 @@ public record JobLauncher(AdminClient admin, ClusterFile clusterFile, Duration t
         }
     }
 
-    /** Returns whether {@code ended} failed before any server could work on it, so that the caller may do the work itself. */
+    /** Returns whether {@code ended} failed before any server could work on it. */
     public static boolean isUnstarted(Job ended) {
         return ended.getFailure().getStatus() == OutcomeStatus.OUTCOME_STATUS_RETRYABLE && !ended.hasStage();
     }

@@ -1,5 +1,6 @@
 package io.shardfence.backup.job;
 
+import io.shardfence.protocol.Repositories;
 import io.shardfence.protocol.wire.BackupSummary;
 import io.shardfence.protocol.wire.JobResult;
 import io.shardfence.protocol.wire.PruneSummary;
@@ -28,6 +29,7 @@ public final class JobReports {
         tree.put("added_byte_count", backup.getAddedByteCount());
         tree.put("total_byte_count", backup.getTotalByteCount());
         tree.put("unconfirmed_shards", backup.getUnconfirmedShardsList());
+        Repositories.findDefect(backup).ifPresent(defect -> tree.put("defect", defect));
         return tree;
     }
 

@@ -48,7 +48,7 @@ public final class RepositoryTasks {
                     .setMerge(mergeLocally(new MergeSteps(repository), job.getMerge()))
                     .build();
         } else if (job.hasPrune()) {
-            PrunePlan plan = new Pruner(repository, new Catalog(repository)).planPrune(job.getPrune());
+            PrunePlan plan = new Pruner(repository, new Catalog(repository)).planPrune(job.getPrune(), notices);
             return runTask(
                             repository,
                             RepositoryTask.newBuilder().setExecutePrune(plan).build(),
@@ -132,7 +132,7 @@ public final class RepositoryTasks {
             throws IOException, InterruptedException {
         Catalog catalog = new Catalog(repository);
         BackupSteps steps = new BackupSteps(repository, notices);
-        Pruner pruner = new Pruner(repository, catalog, task.getChecksOnlySuccessors());
+        Pruner pruner = new Pruner(repository, catalog);
         TaskResult.Builder result = TaskResult.newBuilder();
         switch (task.getKindCase()) {
             case PROBE ->

@@ -111,7 +111,7 @@ public final class ServerWorkers implements BackupWorkers {
                 progress -> listener.accept(progress, Objects.requireNonNull(result.get())),
                 reporter -> {
                     WorkProgress.Builder progress = runWork(task.getRepository(), work, reporter);
-                    // The command can verify or prune by itself, so it does not wait for a mount.
+                    // The command can be repeated with --local, so its job does not wait for a mount.
                     return progress.setRejected(progress.getLacksRepository()
                             && (task.hasPlanVerify() || task.hasPlanPrune() || task.hasPlanMerge()));
                 });

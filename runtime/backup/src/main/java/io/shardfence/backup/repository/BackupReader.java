@@ -31,11 +31,13 @@ public final class BackupReader {
 
     public BackupReader(BlobReader reader, BackupManifest manifest) throws IOException {
         indexes = new BlobCache(reader);
-        space = new ChunkSpace(manifest.getChunkCount());
         newestLayer = reader.readBlob(manifest.getLayers(0), BackupLayer.parser());
         for (BlobReference layer : manifest.getLayersList()) {
-            layers.add(new LayerMap(layers.isEmpty() ? newestLayer : reader.readBlob(layer, BackupLayer.parser())));
+            BackupLayer contents = layers.isEmpty() ? newestLayer : reader.readBlob(layer, BackupLayer.parser());
+            Layers.requireCoverage(layer.getFile(), contents.getPartsList(), manifest.getChunkCount());
+            layers.add(new LayerMap(contents));
         }
+        space = new ChunkSpace(manifest.getChunkCount());
     }
 
     public int getPartCount() {

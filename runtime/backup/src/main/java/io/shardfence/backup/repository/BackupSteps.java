@@ -6,6 +6,7 @@ import io.shardfence.api.backup.Failures;
 import io.shardfence.api.backup.ParallelTasks;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.Repositories;
+import io.shardfence.protocol.env.VersionRange;
 import io.shardfence.protocol.wire.BackupLayer;
 import io.shardfence.protocol.wire.BackupManifest;
 import io.shardfence.protocol.wire.BackupState;
@@ -53,7 +54,7 @@ public final class BackupSteps {
     /** As {@link #prepareBackup}, once it has completed the committed backups. If {@code findings} do not cover their layers, it returns only the check that it requires. */
     public TaskResult.Builder tryPrepare(PrepareBackup request, LayerFindings findings)
             throws IOException, InterruptedException {
-        LayerChecks checks = new LayerChecks(findings);
+        LayerChecks checks = new LayerChecks(findings, 0);
         List<String> completeIds = new ArrayList<>();
         for (String id : request.getCommittedIdsList()) {
             if (isAwaitingManifest(id, checks)) {
@@ -89,6 +90,7 @@ public final class BackupSteps {
                 .setBackupId(id)
                 .setBaseRowVersion(base.getRowVersion())
                 .setPredecessorId(predecessor.getBackupId())
+                .addAllUnconfirmedShards(base.getUnconfirmedShardsList())
                 .setPredecessorCuts(ClusterCut.packEntryIds(predecessor.getCutsList()))
                 .build();
     }
@@ -105,10 +107,13 @@ public final class BackupSteps {
             if (request.getHasBase()) {
                 List<PartSummary> baseParts = FileCheck.listParts(
                         repository, pending.get().getManifest().getLayersList());
-                FileCheck.checkParts(
-                        repository,
-                        FileCheck.selectShare(
-                                baseParts, request.getGroup(), Repositories.countGroups(request.getShardCount())));
+                new VerificationRecords(repository)
+                        .requireNoDamage(FileCheck.checkParts(
+                                repository,
+                                FileCheck.selectShare(
+                                        baseParts,
+                                        request.getGroup(),
+                                        Repositories.countGroups(request.getShardCount()))));
             }
         } catch (AdminException e) {
             return Optional.of(e.getOutcome().getReason());
@@ -122,7 +127,7 @@ public final class BackupSteps {
     }
 
     /**
-     * Checks that the uploaded parts are those of the cut, and stores its manifest in its pending record.
+     * Checks that the uploaded parts are those of the cut, and stores its manifest for the publication.
      *
      * @throws AdminException {@code id_conflict} if another process has discarded or overtaken the backup, so that it needs a new cut
      */
@@ -143,7 +148,7 @@ public final class BackupSteps {
         }
         recordCuts(pending, state, parts);
         // With its cuts, the record tells a concurrent backup that this one may still be published.
-        catalog.writePending(pending.build());
+        advancePending(state, pending.clearAssembled().build());
         try {
             catalog.requireHighestId(id);
         } catch (AdminException e) {
@@ -155,27 +160,43 @@ public final class BackupSteps {
             notices.accept("warning: backup " + id + " begins a new history, because this cluster may lack rows of the"
                     + " earlier backups; `backup prune` keeps the newest of those too");
         }
-        catalog.writePending(pending.setAssembled(manifest).build());
+        // Release 0.7.0 would pass the chunks on to an increment without updating them.
+        advancePending(
+                state,
+                pending.setAssembled(
+                                state.getClusterVersion() >= VersionRange.VERSION_9
+                                        ? manifest
+                                        : manifest.toBuilder()
+                                                .clearUnconfirmedChunks()
+                                                .build())
+                        .build());
+    }
+
+    /** A server of release 0.7.0 reads only the first record, so below version 9 that one is replaced too. */
+    private void advancePending(BackupState state, PendingBackup pending) throws IOException {
+        catalog.advancePending(pending);
+        if (state.getClusterVersion() < VersionRange.VERSION_9) {
+            catalog.writePending(pending);
+        }
     }
 
     /** Makes an assembled backup visible, unless it is. The coordinator must have logged its COMMIT. */
     public BackupManifest publishBackup(String id) throws IOException, InterruptedException {
-        Optional<PendingBackup> pending = catalog.findPending(id);
-        if (pending.isPresent()) {
+        Optional<PendingBackup> pending = catalog.findLatestPending(id);
+        // A record without cuts is a delayed copy of the first one. It has replaced what a server of release 0.7.0
+        // assembled.
+        if (pending.isPresent() && pending.get().getCutsCount() > 0) {
             catalog.publishBackup(
                     pending.get().hasAssembled()
                             ? pending.get().getAssembled()
                             : catalog.createManifest(pending.get()));
+        } else if (pending.isPresent() && catalog.findManifest(id).isEmpty()) {
+            throw Failures.createRetryable("the repository has lost the assembled manifest of backup " + id);
+        }
+        if (pending.isPresent()) {
             catalog.deletePending(id);
         }
-        BackupManifest manifest = catalog.readManifest(id);
-        if (manifest.getUnconfirmedShardsCount() > 0) {
-            notices.accept(
-                    "warning: no second replica has confirmed some rows of shards "
-                            + manifest.getUnconfirmedShardsList()
-                            + ", which had only one live replica when they were uploaded; once they are repaired, run `backup --full`");
-        }
-        return manifest;
+        return catalog.readManifest(id);
     }
 
     /** Returns whether the pending backup lacks only its manifest. */
@@ -233,8 +254,9 @@ public final class BackupSteps {
                 .setBaseRowVersion(state.getBaseRowVersion())
                 .getManifestBuilder();
         if (state.getBaseRowVersion() == 0) {
-            manifest.clearLayers();
+            manifest.clearLayers().clearUnconfirmedShards().clearUnconfirmedChunks();
         }
+        UnconfirmedRows.refineChunks(manifest, cuts.get(0).getChunkCount());
         manifest.clearCuts()
                 .addAllCuts(ClusterCut.listEntryIds(cuts))
                 .setTimeUs(state.getClockTimeUs() != 0 ? state.getClockTimeUs() : state.getTimeUs())
@@ -253,7 +275,10 @@ public final class BackupSteps {
         List<String> cutIds = new ArrayList<>();
         for (String id : catalog.listPendingIds()) {
             try {
-                if (catalog.findPending(id).map(PendingBackup::getCutsCount).orElse(0) > 0) {
+                if (catalog.findLatestPending(id)
+                                .map(PendingBackup::getCutsCount)
+                                .orElse(0)
+                        > 0) {
                     cutIds.add(id);
                 }
             } catch (AdminException e) {
@@ -306,14 +331,17 @@ public final class BackupSteps {
             long unmergedCount = newest.getLayersList().stream()
                     .takeWhile(layer -> !Layers.isMerged(layer))
                     .count();
-            if (newest.getLayersCount() >= MAX_LAYER_COUNT) {
+            if (newest.getLayersList().stream().anyMatch(Layers::isEmpty)) {
+                reason = "backup " + newest.getBackupId() + " was published without its rows";
+            } else if (UnconfirmedRows.lacksChunks(newest)) {
+                reason = "backup " + newest.getBackupId() + " has rows that no second replica has confirmed";
+            } else if (newest.getLayersCount() >= MAX_LAYER_COUNT) {
                 reason = "backup " + newest.getBackupId() + " has " + newest.getLayersCount() + " layers";
             } else if (!scheduled && unmergedCount >= MAX_UNMERGED_LAYER_COUNT) {
                 reason = "the last " + (MAX_UNMERGED_LAYER_COUNT - 1) + " were incremental";
             } else if (newest.getCutsCount() == 0) {
                 reason = "backup " + newest.getBackupId() + " is of an earlier release, and does not name its history";
             } else {
-
                 return Optional.of(newest);
             }
         } catch (AdminException e) {

@@ -1,6 +1,7 @@
 package io.shardfence.backup.repository;
 
 import io.shardfence.api.admin.AdminException;
+import io.shardfence.api.backup.Failures;
 import io.shardfence.api.backup.RowCounter;
 import io.shardfence.protocol.wire.BackupManifest;
 import io.shardfence.protocol.wire.BlobReference;
@@ -33,8 +34,19 @@ public final class BackupVerifier {
 
     /** Returns the rows that it has read. Throws an {@link AdminException} that names a missing, truncated, corrupt or foreign file. */
     public RowCounter verifyItem(VerifyItem item) throws IOException, InterruptedException {
-        BackupManifest manifest =
-                new Catalog(repository).readManifest(item.getSpec().getBackup());
+        Catalog catalog = new Catalog(repository);
+        String id = item.getSpec().getBackup();
+        try {
+            return verifyShare(catalog.readManifest(id), item);
+        } catch (AdminException e) {
+            // A prune deletes the manifest before the files, so their absence is damage only while it exists.
+            throw catalog.listBackupIds().contains(id)
+                    ? e
+                    : Failures.createRetryable("a prune has deleted backup " + id + " during its verification");
+        }
+    }
+
+    private RowCounter verifyShare(BackupManifest manifest, VerifyItem item) throws IOException, InterruptedException {
         RowCounter counter = new RowCounter();
         if (item.getRecords()) {
             for (PartSummary part : selectShare(listWhollyReadParts(manifest), item)) {
@@ -44,19 +56,30 @@ public final class BackupVerifier {
         }
         List<PartSummary> parts = FileCheck.listParts(repository, manifest.getLayersList());
         List<PartSummary> share = selectShare(parts, item);
-        FileCheck.checkParts(repository, share);
+        List<PartSummary> damagedParts = FileCheck.checkParts(repository, share);
+        if (item.getSpec().getQuick()) {
+            records.requireNoDamage(damagedParts);
+            return counter;
+        }
+        readDamaged(damagedParts);
         if (item.getSpec().getOnlyNew()) {
             readUnverified(share, counter);
-        } else if (!item.getSpec().getQuick()) {
-            try {
-                readRows(manifest, item, counter);
-            } catch (AdminException e) {
-                // A merged read does not tell which part is damaged, and no prune may rely on that one's record.
-                deleteRecords(parts);
-                throw e;
-            }
+        } else {
+            readRows(manifest, item, counter);
         }
         return counter;
+    }
+
+    /** Reads parts with a record of damage again, and deletes that record if they are intact. Throws as {@link #readUnverified} does. */
+    private void readDamaged(List<PartSummary> parts) throws IOException, InterruptedException {
+        for (PartSummary part : parts) {
+            FileCheck.readPart(repository, part, new RowCounter());
+            try {
+                records.deleteDamageRecord(part);
+            } catch (IOException e) {
+                notices.accept("warning: cannot record that a file is no longer corrupt: " + e.getMessage());
+            }
+        }
     }
 
     /** Reads and records those of {@code parts} without a current record. Throws an {@link AdminException} that names a damaged file. */
@@ -108,16 +131,6 @@ public final class BackupVerifier {
         } catch (IOException e) {
             notices.accept(
                     "warning: cannot record the verification in the repository, so `verify --new` and `backup prune` will read these files again");
-        }
-    }
-
-    private void deleteRecords(List<PartSummary> parts) throws InterruptedException {
-        try {
-            records.deleteRecords(parts);
-        } catch (IOException e) {
-            notices.accept(
-                    "warning: cannot delete the backup's verification records, so run no `backup prune` before a `backup --full`: "
-                            + e.getMessage());
         }
     }
 }

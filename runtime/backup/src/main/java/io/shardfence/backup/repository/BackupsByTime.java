@@ -1,19 +1,27 @@
 package io.shardfence.backup.repository;
 
+import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.backup.Failures;
 import io.shardfence.protocol.wire.BackupManifest;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.BinaryOperator;
 
 /** Selects a backup by {@code --as-of}. */
 public final class BackupsByTime {
+    /** Between clocks that count as right. */
+    private static final Duration MAX_CLOCK_OFFSET = Duration.ofMinutes(1);
+
     private BackupsByTime() {}
 
     /**
      * Returns the newest backup whose cut is not after {@code time}. A manifest's time follows its cut by at most a round trip and
-     * {@code --max-pause}. Throws {@code rejected} if there is none, or if the manifest of a possible choice is damaged.
+     * {@code --max-pause}. Throws {@code rejected} if there is none, if the manifest of a possible choice is damaged, if the choice may
+     * lack rows, or if it depends on a time that is provably wrong.
      */
     public static BackupManifest selectBackup(Catalog catalog, Instant time) throws IOException {
         List<String> ids = catalog.listBackupIds();
@@ -21,11 +29,41 @@ public final class BackupsByTime {
             if (!Catalog.getBeginTime(ids.get(index)).isAfter(time)) {
                 BackupManifest manifest = catalog.readManifest(ids.get(index));
                 if (!Instant.EPOCH.plus(manifest.getTimeUs(), ChronoUnit.MICROS).isAfter(time)) {
+                    requirePlausibleTimes(ids, index, time);
+                    Catalog.requireNoDefect(manifest);
                     return manifest;
                 }
             }
         }
         throw Failures.createRejected(
                 "no backup was taken at or before " + time + "; `shardfence backup list` shows their times");
+    }
+
+    /** The ids are in the order of the cuts, so a time is wrong if it lies in the future, or after that of a later backup. */
+    private static void requirePlausibleTimes(List<String> ids, int selectedIndex, Instant time) {
+        Instant now = Instant.now();
+        List<String> laterIds = ids.subList(selectedIndex + 1, ids.size());
+        Instant maxNextTime = laterIds.stream()
+                .map(Catalog::getBeginTime)
+                .reduce(now, BinaryOperator.minBy(Comparator.naturalOrder()));
+        if (!laterIds.isEmpty() && isClearlyAfter(laterIds.get(0), maxNextTime)) {
+            throw createRefusal(laterIds.get(0), time);
+        }
+        // The selected backup may be dated too early, unless it is the earlier one's time that is wrong for certain.
+        for (String id : ids.subList(0, selectedIndex)) {
+            if (isClearlyAfter(id, time) && !isClearlyAfter(id, now)) {
+                throw createRefusal(id, time);
+            }
+        }
+    }
+
+    private static boolean isClearlyAfter(String backupId, Instant time) {
+        return Catalog.getBeginTime(backupId).minus(MAX_CLOCK_OFFSET).isAfter(time);
+    }
+
+    private static AdminException createRefusal(String backupId, Instant time) {
+        return Failures.createRejected("backup " + backupId + " is dated after a later backup, or in the future."
+                + " So a clock was wrong, and the last backup before " + time
+                + " is unknown; choose one with --backup, from `shardfence backup list`");
     }
 }

@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Pattern;
@@ -36,6 +35,8 @@ public final class Catalog {
 
     private static final String PENDING_DIRECTORY = "pending";
     private static final String DATA_DIRECTORY = "data";
+    private static final String CUT_FILE = "/cut";
+    private static final String ASSEMBLED_FILE = "/assembled";
     /** The sequence number orders backups, because a clock may be wrong. */
     private static final Pattern ID = Pattern.compile("\\d{8}-\\d{8}T\\d{6}Z-[0-9a-f]{8}");
 
@@ -98,11 +99,17 @@ public final class Catalog {
                 .setUploadedRowCount(manifest.getUploadedRowCount())
                 .setAddedByteCount(manifest.getAddedByteCount())
                 .setTotalByteCount(manifest.getTotalByteCount())
+                .setHasEmptyLayer(manifest.getLayersList().stream().anyMatch(Layers::isEmpty))
                 .addAllUnconfirmedShards(manifest.getUnconfirmedShardsList());
         return (manifest.getHistoryId() == 0
                         ? summary
                         : summary.setHistoryId(Histories.formatId(manifest.getHistoryId())))
                 .build();
+    }
+
+    /** See {@link Repositories#findDefect}. */
+    public static Optional<String> findDefect(BackupManifest manifest) {
+        return Repositories.findDefect(summarizeBackup(manifest));
     }
 
     /** Returns when the backup began, to the second. It needs no intact manifest. */
@@ -135,6 +142,9 @@ public final class Catalog {
                 .map(ids -> ids.get(ids.size() - 1))
                 .toList();
         if (newestIds.size() <= 1) {
+            for (String id : newestIds) {
+                requireNoDefect(readManifest(id));
+            }
             return newestIds.stream().findFirst();
         }
         List<String> choices = new ArrayList<>();
@@ -144,6 +154,14 @@ public final class Catalog {
         throw Failures.createRejected(
                 "the newest backup may lack rows of earlier ones, because the cluster was recreated, restored or rolled back in between; choose the last backup of one history: "
                         + String.join(", or ", choices));
+    }
+
+    /** For a backup that the user has not named. Throws {@code rejected} if it may lack rows. */
+    static void requireNoDefect(BackupManifest manifest) {
+        findDefect(manifest).ifPresent(defect -> {
+            throw Failures.createRejected(
+                    defect + ". Choose this backup or another with --backup; `shardfence backup list` shows them");
+        });
     }
 
     private String describeBackup(String backupId) throws IOException {
@@ -227,6 +245,7 @@ public final class Catalog {
         return listIds(PENDING_DIRECTORY);
     }
 
+    /** Returns the record with which the backup began, or below cluster version 9 any later one. All of them name the layers of its base. */
     public Optional<PendingBackup> findPending(String backupId) throws IOException {
         return repository.findRecord(PENDING_DIRECTORY + "/" + checkId(backupId), PendingBackup.parser());
     }
@@ -235,6 +254,30 @@ public final class Catalog {
     public void writePending(PendingBackup pending) throws IOException {
         repository.writeAndReadBackRecord(
                 PENDING_DIRECTORY + "/" + pending.getManifest().getBackupId(), pending);
+    }
+
+    /** Adds the record of a backup that has its cuts, or also its manifest. Each has a name of its own, and the first writer's stays. */
+    void advancePending(PendingBackup pending) throws IOException {
+        repository.createRecordIfAbsent(
+                getDataDirectory(pending.getManifest().getBackupId())
+                        + (pending.hasAssembled() ? ASSEMBLED_FILE : CUT_FILE),
+                pending);
+    }
+
+    /** As {@link #findPending}, but returns the most advanced record. */
+    Optional<PendingBackup> findLatestPending(String backupId) throws IOException {
+        Optional<PendingBackup> pending = findPending(backupId);
+        if (pending.isEmpty()) {
+            return pending;
+        }
+        Optional<PendingBackup> assembled =
+                repository.findRecord(getDataDirectory(backupId) + ASSEMBLED_FILE, PendingBackup.parser());
+        if (assembled.isPresent() || pending.get().hasAssembled()) {
+            return assembled.or(() -> pending);
+        }
+        return repository
+                .findRecord(getDataDirectory(backupId) + CUT_FILE, PendingBackup.parser())
+                .or(() -> pending);
     }
 
     /** Returns what {@code shard} has uploaded, once that is complete. An empty result proves nothing. */
@@ -279,6 +322,10 @@ public final class Catalog {
                         .addAllChunks(cut.getChunksList())
                         .build())
                 .toArray(PartSummary[]::new);
+        Layers.requireCoverage(
+                getDataDirectory(id) + "/layer",
+                List.of(parts),
+                pending.getManifest().getChunkCount());
         BlobReference layer = repository.writeAndReadBackRecord(
                 FileBuffer.createUniqueName(getDataDirectory(id) + "/layer"),
                 BackupLayer.newBuilder().addAllParts(List.of(parts)).build());
@@ -291,22 +338,15 @@ public final class Catalog {
                 .setAddedByteCount(byteCount)
                 .setUploadedRowCount(
                         Stream.of(parts).mapToLong(PartSummary::getRowCount).sum());
-        Set<Integer> unconfirmedShards = new TreeSet<>();
-        IntStream.range(0, parts.length)
-                .filter(shard -> parts[shard].getUnconfirmed())
-                .forEach(unconfirmedShards::add);
         if (Stream.of(parts).anyMatch(PartSummary::getIncremental)) {
-            unconfirmedShards.addAll(manifest.getUnconfirmedShardsList());
             manifest.addAllLayers(Layers.refineLayers(repository, pending.getManifest()))
                     .addAllLayerByteCounts(pending.getManifest().getLayerByteCountsList())
                     .setTotalByteCount(manifest.getTotalByteCount() + byteCount);
         } else {
             manifest.setTotalByteCount(byteCount);
         }
-
-        return manifest.clearUnconfirmedShards()
-                .addAllUnconfirmedShards(unconfirmedShards)
-                .build();
+        UnconfirmedRows.recordRows(manifest, List.of(parts));
+        return manifest.build();
     }
 
     /** Makes the backup visible. It can be repeated. */
@@ -327,7 +367,7 @@ public final class Catalog {
     /** Returns the record of a pending backup that has its cuts and no manifest. A damaged record or manifest counts as none. */
     Optional<PendingBackup> findUnpublished(String backupId) throws IOException {
         try {
-            Optional<PendingBackup> pending = findPending(backupId).filter(found -> found.getCutsCount() > 0);
+            Optional<PendingBackup> pending = findLatestPending(backupId).filter(found -> found.getCutsCount() > 0);
             return pending.isPresent() && findManifest(backupId).isEmpty() ? pending : Optional.empty();
         } catch (AdminException e) {
             return Optional.empty();

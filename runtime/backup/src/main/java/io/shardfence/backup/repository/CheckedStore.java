@@ -81,6 +81,17 @@ final class CheckedStore {
     /** Also fails if the location was another directory only during the write. */
     void writeAndReadBack(String name, ByteString contents) throws IOException {
         writeFile(name, contents);
+        requireWritten(name);
+    }
+
+    /** As {@link #writeAndReadBack}, but an existing file stays. */
+    void createAndReadBack(String name, ByteString contents) throws IOException {
+        checkHeader();
+        store.createFileIfAbsent(name, contents);
+        requireWritten(name);
+    }
+
+    private void requireWritten(String name) throws IOException {
         checkHeader();
         if (readRange(name, 0, 1) == null) {
             throw new IOException(location + "/" + name + " is missing just after it was written");

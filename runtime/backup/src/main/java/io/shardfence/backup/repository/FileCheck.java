@@ -2,7 +2,7 @@ package io.shardfence.backup.repository;
 
 import io.shardfence.api.backup.ParallelTasks;
 import io.shardfence.api.backup.RowCounter;
-import io.shardfence.protocol.wire.BackupLayer;
+import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.wire.BackupPart;
 import io.shardfence.protocol.wire.BackupRun;
 import io.shardfence.protocol.wire.BlobReference;
@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -40,8 +41,7 @@ public final class FileCheck {
     static List<PartSummary> listParts(Repository repository, List<BlobReference> layers) throws IOException {
         List<PartSummary> parts = new ArrayList<>();
         for (BlobReference layer : layers) {
-            for (PartSummary part :
-                    repository.readBlob(layer, BackupLayer.parser()).getPartsList()) {
+            for (PartSummary part : Layers.readLayer(repository, layer).getPartsList()) {
                 parts.add(part.toBuilder()
                         .clearChunks()
                         .addAllChunks(part.getChunksList().subList(0, Math.min(1, part.getChunksCount())))
@@ -51,11 +51,18 @@ public final class FileCheck {
         return parts;
     }
 
-    static void checkParts(Repository repository, List<PartSummary> parts) throws IOException, InterruptedException {
-        ParallelTasks.runTasks(parts, CHECK_THREAD_COUNT, summary -> {
-            checkPart(repository, summary.getPart());
-            return summary;
-        });
+    /** As {@link #checkLayers}. Returns those of {@code parts} in which an earlier read has found a corrupt file. */
+    static List<PartSummary> checkParts(Repository repository, List<PartSummary> parts)
+            throws IOException, InterruptedException {
+        return ParallelTasks.runTasks(
+                        parts,
+                        CHECK_THREAD_COUNT,
+                        part -> checkPart(repository, part.getPart())
+                                ? Optional.of(part)
+                                : Optional.<PartSummary>empty())
+                .stream()
+                .flatMap(Optional::stream)
+                .toList();
     }
 
     /** Reads every block of a part, and throws an {@link io.shardfence.api.admin.AdminException} that names a damaged file. */
@@ -89,7 +96,10 @@ public final class FileCheck {
             int start = (int) (block.getOffset() - windowOffset);
             blobs.decodeBlob(block, Arrays.copyOfRange(window, start, start + block.getLength()), RowList.parser())
                     .getRowsList()
-                    .forEach(row -> counter.acceptRow(row.getKey(), row.getValue()));
+                    .forEach(row -> {
+                        blobs.checkRow(index.getFile(), Positions.hashKey(row.getKey()), row);
+                        counter.acceptRow(row.getKey(), row.getValue());
+                    });
         }
     }
 
@@ -109,7 +119,8 @@ public final class FileCheck {
         return reference.getFile().substring(0, reference.getFile().lastIndexOf('/'));
     }
 
-    private static void checkPart(Repository repository, BlobReference reference) throws IOException {
+    /** Returns whether the part has a record of damage. */
+    private static boolean checkPart(Repository repository, BlobReference reference) throws IOException {
         BackupPart part = repository.readBlob(reference, BackupPart.parser());
         Map<String, Long> sizes = repository.store.listAvailableFiles(getDirectory(reference));
         for (BackupRun run : part.getRunsList()) {
@@ -125,5 +136,6 @@ public final class FileCheck {
                 }
             }
         }
+        return sizes.containsKey(VerificationRecords.getDamageFile(reference.getFile()));
     }
 }

@@ -11,7 +11,6 @@ import io.shardfence.protocol.wire.LayerFinding;
 import io.shardfence.protocol.wire.LayerFindings;
 import io.shardfence.protocol.wire.PartSummary;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -31,28 +30,36 @@ public final class LayerChecks {
     private final Set<BlobReference> uncheckedLayers = new LinkedHashSet<>();
     private final Set<BlobReference> unreadLayers = new LinkedHashSet<>();
 
-    LayerChecks(LayerFindings findings) {
+    private final long minRecordTimeUs;
+
+    /** A verification from before {@code minRecordTimeUs} does not count. */
+    LayerChecks(LayerFindings findings, long minRecordTimeUs) {
+        this.minRecordTimeUs = minRecordTimeUs;
         findings.getLayersList().forEach(finding -> findingsByLayer.put(finding.getLayer(), finding));
     }
 
     /** Returns a finding for each layer of {@code item}. Damage is no failure, because the task that requires the check decides whether it matters. */
     public static LayerFindings checkShare(Repository repository, CheckLayers item, Consumer<String> notices)
             throws IOException, InterruptedException {
-        VerificationRecords records = new VerificationRecords(repository);
+        VerificationRecords records =
+                new VerificationRecords(repository).excludeRecordsBefore(item.getMinRecordTimeUs());
         BackupVerifier verifier = new BackupVerifier(repository, records, notices);
         LayerFindings.Builder findings = LayerFindings.newBuilder();
         for (BlobReference layer : item.getLayersList()) {
             LayerFinding.Builder finding = findings.addLayersBuilder().setLayer(layer.getFile());
             List<PartSummary> share;
+            List<PartSummary> damagedParts;
             try {
                 share = FileCheck.selectShare(
                         FileCheck.listParts(repository, List.of(layer)), item.getIndex(), item.getItemCount());
-                FileCheck.checkParts(repository, share);
+                damagedParts = FileCheck.checkParts(repository, share);
             } catch (AdminException e) {
                 finding.setFileDamage(e.getOutcome().getReason());
                 continue;
             }
             try {
+                // Otherwise every prune would read the rest of a damaged layer, for as long as that is retained.
+                records.requireNoDamage(damagedParts);
                 if (item.getReadsRows()) {
                     verifier.readUnverified(share, new RowCounter());
                 }
@@ -87,6 +94,7 @@ public final class LayerChecks {
         return Optional.of(CheckLayers.newBuilder()
                         .addAllLayers(readsRows ? unreadLayers : uncheckedLayers)
                         .setReadsRows(readsRows)
+                        .setMinRecordTimeUs(minRecordTimeUs)
                         .build())
                 .filter(check -> check.getLayersCount() > 0);
     }
@@ -99,27 +107,31 @@ public final class LayerChecks {
         }
     }
 
-    /** Throws as {@link #requireFiles} does, because a record does not show that its files still exist. */
-    boolean isVerified(BlobReference layer) {
-        requireFiles(layer);
-        LayerFinding finding = findFinding(layer);
-        return finding == null || finding.getVerified();
-    }
-
     /** Names a missing, truncated or corrupt file of {@code layers}. If none is known, the parts without a verification record must be read. */
     Optional<String> findDamage(List<BlobReference> layers) {
-        List<BlobReference> unverifiedLayers = new ArrayList<>();
+        Optional<String> damage = findKnownDamage(layers);
+        if (damage.isEmpty()) {
+            for (BlobReference layer : layers) {
+                LayerFinding finding = findFinding(layer);
+                if (finding != null && !finding.getVerified()) {
+                    unreadLayers.add(layer);
+                }
+            }
+        }
+        return damage;
+    }
+
+    /** As {@link #findDamage}, but requires no rows to be read. */
+    Optional<String> findKnownDamage(List<BlobReference> layers) {
         for (BlobReference layer : layers) {
             LayerFinding finding = findFinding(layer);
-            if (finding != null && !finding.getVerified()) {
+            if (finding != null) {
                 String damage = finding.getFileDamage().isEmpty() ? finding.getRowDamage() : finding.getFileDamage();
                 if (!damage.isEmpty()) {
                     return Optional.of(damage);
                 }
-                unverifiedLayers.add(layer);
             }
         }
-        unreadLayers.addAll(unverifiedLayers);
         return Optional.empty();
     }
 

@@ -3,6 +3,7 @@ package io.shardfence.backup.repository;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.wire.BackupLayer;
+import io.shardfence.protocol.wire.BackupLayerOrBuilder;
 import io.shardfence.protocol.wire.BackupManifest;
 import io.shardfence.protocol.wire.BlobReference;
 import io.shardfence.protocol.wire.ChunkRange;
@@ -10,6 +11,7 @@ import io.shardfence.protocol.wire.MergedLayer;
 import io.shardfence.protocol.wire.PartSummary;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 
@@ -19,6 +21,7 @@ import java.util.Optional;
  */
 final class Layers {
     private static final String MERGE_PREFIX = "/merge";
+    private static final long EMPTY_HASH = FileBuffer.computeHash(new byte[0]);
 
     private Layers() {}
 
@@ -33,6 +36,42 @@ final class Layers {
 
     static boolean isMerged(BlobReference layer) {
         return layer.getFile().contains(MERGE_PREFIX);
+    }
+
+    static boolean isEmpty(BlobReference layer) {
+        return layer.getHash() == EMPTY_HASH;
+    }
+
+    /** Throws an {@link AdminException} that names {@code file}, unless {@code parts} have each of {@code chunkCount} chunks exactly once. */
+    static void requireCoverage(String file, List<PartSummary> parts, int chunkCount) {
+        BitSet chunks = new BitSet();
+        long claimCount = 0;
+        for (PartSummary part : parts) {
+            for (ChunkRange range : part.getChunksList()) {
+                chunks.set(range.getStart(), range.getEnd());
+                claimCount += range.getEnd() - range.getStart();
+            }
+        }
+        if (chunks.isEmpty()) {
+            throw Repository.createDamage(file, "names no rows of any shard");
+        } else if (chunks.nextClearBit(0) != chunkCount || claimCount != chunkCount) {
+            throw Repository.createDamage(file, "does not have each of " + chunkCount + " chunks exactly once");
+        }
+    }
+
+    /** Reads a layer, and requires that it has each chunk up to its highest one. */
+    static BackupLayer readLayer(Repository repository, BlobReference reference) throws IOException {
+        BackupLayer layer = repository.readBlob(reference, BackupLayer.parser());
+        requireCoverage(reference.getFile(), layer.getPartsList(), countChunks(layer));
+        return layer;
+    }
+
+    private static int countChunks(BackupLayerOrBuilder layer) {
+        return layer.getPartsList().stream()
+                .flatMap(part -> part.getChunksList().stream())
+                .mapToInt(ChunkRange::getEnd)
+                .max()
+                .orElse(0);
     }
 
     static boolean hasByteCounts(BackupManifest manifest) {
@@ -103,12 +142,8 @@ final class Layers {
 
     private static BlobReference refineLayer(Repository repository, BlobReference reference, int chunkCount)
             throws IOException {
-        BackupLayer.Builder layer = repository.readBlob(reference, BackupLayer.parser()).toBuilder();
-        int layerChunkCount = layer.getPartsList().stream()
-                .flatMap(part -> part.getChunksList().stream())
-                .mapToInt(ChunkRange::getEnd)
-                .max()
-                .orElseThrow();
+        BackupLayer.Builder layer = readLayer(repository, reference).toBuilder();
+        int layerChunkCount = countChunks(layer);
         if (layerChunkCount == chunkCount) {
             return reference;
         }

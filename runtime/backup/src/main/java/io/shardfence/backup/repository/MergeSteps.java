@@ -57,9 +57,8 @@ public final class MergeSteps {
                                 ? ""
                                 : Catalog.getBackupId(manifest.getLayers(layerCount)))
                 .setDirectory(Layers.createMergeDirectory(manifest.getBackupId()))
-                .setPartCount(repository
-                        .readBlob(manifest.getLayers(0), BackupLayer.parser())
-                        .getPartsCount())
+                .setPartCount(
+                        Layers.readLayer(repository, manifest.getLayers(0)).getPartsCount())
                 .build());
     }
 
@@ -97,6 +96,7 @@ public final class MergeSteps {
         List<PartSummary> parts;
         try {
             parts = readParts(plan);
+            Layers.requireCoverage(plan.getDirectory() + "/layer", parts, plan.getChunkCount());
         } catch (AdminException e) {
             throw createIncomplete(e);
         }
@@ -104,17 +104,34 @@ public final class MergeSteps {
                 FileBuffer.createUniqueName(plan.getDirectory() + "/layer"),
                 BackupLayer.newBuilder().addAllParts(parts).build());
         long byteCount = Layers.sumBytes(layer, parts);
-        repository.writeAndReadBackRecord(
-                Layers.getMergedLayerFile(plan.getBackupId()),
-                MergedLayer.newBuilder()
-                        .setLayer(layer)
-                        .setBaseId(plan.getBaseId())
-                        .setByteCount(byteCount)
-                        .build());
+        if (!hasLargerMerge(plan)) {
+            repository.writeAndReadBackRecord(
+                    Layers.getMergedLayerFile(plan.getBackupId()),
+                    MergedLayer.newBuilder()
+                            .setLayer(layer)
+                            .setBaseId(plan.getBaseId())
+                            .setByteCount(byteCount)
+                            .build());
+        }
         return MergeSummary.newBuilder()
                 .setMergedLayerCount(plan.getLayersCount())
                 .setAddedByteCount(byteCount)
                 .build();
+    }
+
+    /** Every version of the record is valid, but a merge of fewer layers must not displace one that has finished first. */
+    private boolean hasLargerMerge(MergePlan plan) throws IOException {
+        try {
+            Optional<MergedLayer> larger = repository
+                    .findAvailableRecord(Layers.getMergedLayerFile(plan.getBackupId()), MergedLayer.parser())
+                    .filter(merged -> merged.getBaseId().compareTo(plan.getBaseId()) < 0);
+            if (larger.isPresent()) {
+                Layers.readLayer(repository, larger.get().getLayer());
+            }
+            return larger.isPresent();
+        } catch (AdminException e) {
+            return false;
+        }
     }
 
     private List<PartSummary> readParts(MergePlan plan) throws IOException, InterruptedException {

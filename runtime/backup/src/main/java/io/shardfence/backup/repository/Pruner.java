@@ -3,7 +3,6 @@ package io.shardfence.backup.repository;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.backup.Failures;
 import io.shardfence.protocol.wire.BackupManifest;
-import io.shardfence.protocol.wire.BlobReference;
 import io.shardfence.protocol.wire.LayerFindings;
 import io.shardfence.protocol.wire.PinSummary;
 import io.shardfence.protocol.wire.PrunePlan;
@@ -12,41 +11,30 @@ import io.shardfence.protocol.wire.PruneSummary;
 import io.shardfence.protocol.wire.TaskResult;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** Deletes backups and files, but only what a complete view of the repository proves to be unneeded. */
 public final class Pruner {
     private final Repository repository;
     private final Catalog catalog;
 
-    private final boolean checksOnlySuccessors;
-
     public Pruner(Repository repository, Catalog catalog) {
-        this(repository, catalog, false);
-    }
-
-    /** With {@code checksOnlySuccessors}, the cost of a plan does not grow with the backups to keep, of which a schedule has hundreds. */
-    public Pruner(Repository repository, Catalog catalog, boolean checksOnlySuccessors) {
-        this.checksOnlySuccessors = checksOnlySuccessors;
         this.repository = repository;
         this.catalog = catalog;
     }
 
     /**
      * Selects for deletion the backups that are neither pinned nor retained in their history, and those in {@code spec.delete} with their
-     * pins. It writes only verification records, and fails if a backup to keep lacks a file, or if the plan could delete the last intact
-     * backup of a history. This process runs the checks.
+     * pins. It writes only verification records, and fails if the newest backup lacks a file, or as {@link PruneSelection} does. This process
+     * runs the checks.
      */
-    public PrunePlan planPrune(PruneSpec spec) throws IOException, InterruptedException {
+    public PrunePlan planPrune(PruneSpec spec, Consumer<String> notices) throws IOException, InterruptedException {
         TaskResult.Builder result = tryPlan(spec, LayerFindings.getDefaultInstance());
         while (result.hasRequiredCheck()) {
             // A record that cannot be written only makes a later prune read its part again.
@@ -55,7 +43,12 @@ public final class Pruner {
                     LayerChecks.checkLocally(
                             repository, result.getRequiredCheck(), result.getFindings(), notice -> {}));
         }
+        result.getNoticesList().forEach(notices);
         return result.getPrunePlan();
+    }
+
+    PrunePlan planPrune(PruneSpec spec) throws IOException, InterruptedException {
+        return planPrune(spec, notice -> {});
     }
 
     /** As {@link #planPrune}, but checks no layer. Returns the plan if {@code findings} prove it, and otherwise the check that it requires. */
@@ -65,16 +58,24 @@ public final class Pruner {
         String maxBackupId = findings.hasMaxBackupId()
                 ? findings.getMaxBackupId()
                 : listing.backupIds().stream().max(String::compareTo).orElse("");
-        LayerChecks checks = new LayerChecks(findings);
-        PrunePlan plan = draftPlan(spec, listing.excludeBackupsAfter(maxBackupId), checks);
+        // A deletion cannot be undone, so it rests only on what was read since the newest backup began.
+        LayerChecks checks = new LayerChecks(
+                findings,
+                maxBackupId.isEmpty()
+                        ? 0
+                        : TimeUnit.SECONDS.toMicros(
+                                Catalog.getBeginTime(maxBackupId).getEpochSecond()));
+        List<String> warnings = new ArrayList<>();
+        PrunePlan plan = draftPlan(spec, listing.excludeBackupsAfter(maxBackupId), checks, warnings);
         return checks.findRequiredCheck()
                 .map(check -> TaskResult.newBuilder()
                         .setRequiredCheck(check)
                         .setFindings(findings.toBuilder().setMaxBackupId(maxBackupId)))
-                .orElseGet(() -> TaskResult.newBuilder().setPrunePlan(plan));
+                .orElseGet(() -> TaskResult.newBuilder().setPrunePlan(plan).addAllNotices(warnings));
     }
 
-    private PrunePlan draftPlan(PruneSpec spec, Catalog.Listing before, LayerChecks checks) throws IOException {
+    private PrunePlan draftPlan(PruneSpec spec, Catalog.Listing before, LayerChecks checks, List<String> warnings)
+            throws IOException {
         List<String> forcedIds = spec.getDeleteList();
         List<RestorePin> pins = before.pins().stream()
                 .filter(pin -> !forcedIds.contains(pin.backupId()))
@@ -88,7 +89,14 @@ public final class Pruner {
             if (index < histories.size() - 1) {
                 earlierHistoryIds.addAll(selectEarlierBackups(excludeIds(ids, forcedIds), spec, pinnedIds, checks));
             } else {
-                newestIds.addAll(selectCurrentBackups(ids, spec, pinnedIds, checks));
+                PruneSelection selection = selectCurrentBackups(ids, spec, pinnedIds, checks);
+                for (String id : forcedIds) {
+                    if (before.backupIds().contains(id)) {
+                        selection.requireReplacement(id);
+                    }
+                }
+                newestIds.addAll(selection.listKeptIds());
+                warnings.addAll(selection.listWarnings());
             }
         }
         newestIds.addAll(earlierHistoryIds);
@@ -165,7 +173,7 @@ public final class Pruner {
     }
 
     /** Returns the backups to keep of the newest history, {@code ids}, once they are proved to replace the others. */
-    private List<String> selectCurrentBackups(
+    private PruneSelection selectCurrentBackups(
             List<String> ids, PruneSpec spec, List<String> pinnedIds, LayerChecks checks) throws IOException {
         List<String> forcedIds = spec.getDeleteList();
         List<String> keptIds = Retention.selectBackups(ids, spec);
@@ -173,10 +181,9 @@ public final class Pruner {
             throw new IllegalArgumentException(
                     "--delete must name none of the backups that the --keep options keep: " + keptIds);
         }
-        List<String> prunedIds = new ArrayList<>(excludeIds(excludeIds(ids, keptIds), pinnedIds));
-        prunedIds.addAll(forcedIds);
-        checkSuccessors(prunedIds, keptIds, checks);
-        return keptIds;
+        PruneSelection selection = new PruneSelection(catalog, checks, keptIds);
+        selection.addSubstitutes(excludeIds(excludeIds(excludeIds(ids, keptIds), pinnedIds), forcedIds));
+        return selection;
     }
 
     /** As {@link #selectCurrentBackups}, for an earlier history. Its files are checked only if it loses a backup. */
@@ -184,42 +191,22 @@ public final class Pruner {
             List<String> ids, PruneSpec spec, List<String> pinnedIds, LayerChecks checks) throws IOException {
         List<String> keptIds = Retention.selectBackups(ids, spec);
         List<String> prunedIds = excludeIds(excludeIds(ids, keptIds), pinnedIds);
-        try {
-            if (!prunedIds.isEmpty()) {
-                checkSuccessors(prunedIds, keptIds, checks);
-            }
+        if (prunedIds.isEmpty()) {
             return keptIds;
+        }
+        try {
+            PruneSelection selection = new PruneSelection(catalog, checks, keptIds);
+            selection.addSubstitutes(prunedIds);
+            return selection.listKeptIds();
         } catch (AdminException e) {
             // No new backup can repair this history, so a refusal would block every later prune.
             return ids;
         }
     }
 
-    private void checkSuccessors(List<String> prunedIds, List<String> keptIds, LayerChecks checks) throws IOException {
-        List<BackupManifest> kept = readManifests(keptIds);
-        Set<String> checkedIds = selectCheckedIds(prunedIds, keptIds);
-        for (BackupManifest manifest : kept) {
-            if (checkedIds.contains(manifest.getBackupId())) {
-                for (BlobReference layer : manifest.getLayersList()) {
-                    checks.requireFiles(layer);
-                }
-            }
-        }
-        requireIntactSuccessor(prunedIds, kept, checks);
-    }
-
-    private Set<String> selectCheckedIds(List<String> prunedIds, List<String> keptIds) {
-        NavigableSet<String> sortedIds = new TreeSet<>(keptIds);
-        return checksOnlySuccessors
-                ? prunedIds.stream()
-                        .map(sortedIds::higher)
-                        .filter(Objects::nonNull)
-                        .collect(Collectors.toCollection(TreeSet::new))
-                : sortedIds;
-    }
-
     private static List<String> excludeIds(List<String> ids, List<String> excludedIds) {
-        return ids.stream().filter(id -> !excludedIds.contains(id)).toList();
+        Set<String> excluded = new HashSet<>(excludedIds);
+        return ids.stream().filter(id -> !excluded.contains(id)).toList();
     }
 
     private static List<RestorePin> excludePins(List<RestorePin> pins, List<String> backupIds) {
@@ -241,69 +228,6 @@ public final class Pruner {
             return;
         }
         catalog.deleteData(backupId);
-    }
-
-    /**
-     * Fails unless some kept backup is intact whenever a pruned one is. Damage in a layer that all pruned backups share
-     * would have ruined them too, so only the other layers count. Of those, the parts without a verification record must be read.
-     */
-    private void requireIntactSuccessor(List<String> prunedIds, List<BackupManifest> kept, LayerChecks checks)
-            throws IOException {
-        List<Set<String>> prunedDirectories = new ArrayList<>();
-        for (String id : prunedIds) {
-            try {
-                catalog.findManifest(id)
-                        .ifPresent(
-                                manifest -> prunedDirectories.add(FileCheck.listDirectories(manifest.getLayersList())));
-            } catch (AdminException e) {
-                // One failed read does not prove damage, so the backup counts as intact and as sharing no layer.
-                prunedDirectories.add(Set.of());
-            }
-        }
-        if (prunedDirectories.isEmpty()) {
-            return;
-        }
-        Predicate<BlobReference> isUnshared = layer -> !prunedDirectories.stream()
-                .allMatch(directories -> directories.contains(FileCheck.getDirectory(layer)));
-        if (hasVerifiedBackup(kept, isUnshared, checks)) {
-            return;
-        }
-        Set<String> damages = new TreeSet<>();
-        for (BackupManifest manifest : kept) {
-            List<BlobReference> layers =
-                    manifest.getLayersList().stream().filter(isUnshared).toList();
-            Optional<String> damage = checks.findDamage(layers);
-            if (damage.isEmpty()) {
-                return;
-            }
-            damages.add(damage.get());
-        }
-        throw Failures.createRejected("no backup to keep is intact, so nothing was deleted: "
-                + String.join("; ", damages) + "; run `shardfence backup --full`");
-    }
-
-    /**
-     * Returns whether some manifest has records for all its {@code isRelevant} layers. It begins with the newest, because {@code verify
-     * --new} keeps only the records of recent backups current. A schedule may have published others since that verification.
-     */
-    private static boolean hasVerifiedBackup(
-            List<BackupManifest> manifests, Predicate<BlobReference> isRelevant, LayerChecks checks) {
-        Set<BlobReference> verifiedLayers = new HashSet<>();
-        Set<BlobReference> unverifiedLayers = new HashSet<>();
-        for (int index = manifests.size() - 1; index >= 0; index--) {
-            List<BlobReference> layers = manifests.get(index).getLayersList().stream()
-                    .filter(isRelevant)
-                    .toList();
-            for (BlobReference layer : layers) {
-                if (!verifiedLayers.contains(layer) && Collections.disjoint(unverifiedLayers, layers)) {
-                    (checks.isVerified(layer) ? verifiedLayers : unverifiedLayers).add(layer);
-                }
-            }
-            if (verifiedLayers.containsAll(layers)) {
-                return true;
-            }
-        }
-        return false;
     }
 
     /** Returns the ids whose directories in {@code data} those backups and pins need. {@code dataIds} lists that directory. */

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads and writes the messages in a backup repository. Damage is an {@link AdminException} that names the file. */
 public final class Repository implements AutoCloseable {
     static final String HEADER_FILE = "repository";
+    static final String DATA_FILE_PREFIX = "/rows";
 
     private static final int MAX_RECORD_BYTES = 1 << 30;
     private static final BlobCodec HEADER_CODEC = new BlobCodec(ByteString.EMPTY);
@@ -125,6 +126,13 @@ public final class Repository implements AutoCloseable {
         return reference;
     }
 
+    /** As {@link #writeAndReadBackRecord}, but an existing file stays. So no repeated or delayed request changes what a reader has seen. */
+    void createRecordIfAbsent(String file, MessageLite message) throws IOException {
+        FileBuffer buffer = new FileBuffer(file, codec);
+        buffer.appendBlob(message);
+        store.createAndReadBack(file, buffer.getContents());
+    }
+
     /** An empty result proves that the repository has no such file. */
     <T> Optional<T> findRecord(String file, Parser<T> parser) throws IOException {
         return decodeRecord(store.readRange(file, 0, MAX_RECORD_BYTES), file, parser);
@@ -141,7 +149,7 @@ public final class Repository implements AutoCloseable {
 
     DataFile createDataFile(String directory, SlabPool slabs, Executor compressors) {
         return new DataFile(
-                createFileBuffer(FileBuffer.createUniqueName(directory + "/rows")),
+                createFileBuffer(FileBuffer.createUniqueName(directory + DATA_FILE_PREFIX)),
                 DataFile.REPOSITORY_BLOCK_BYTES,
                 slabs::copyBlob,
                 compressors);
@@ -156,7 +164,7 @@ public final class Repository implements AutoCloseable {
     }
 
     BlobReader getBlobReader() {
-        return new BlobReader(this::readPacedRange, codec);
+        return new BlobReader(this::readPacedRange, codec, new VerificationRecords(this)::recordDamage);
     }
 
     private byte @Nullable [] readPacedRange(String name, long offset, int maxBytes) throws IOException {

@@ -2,7 +2,6 @@ package io.shardfence.backup.repository;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Positions;
-import io.shardfence.protocol.RowChecksums;
 import io.shardfence.protocol.wire.BackupRun;
 import io.shardfence.protocol.wire.BlobReference;
 import io.shardfence.protocol.wire.BlobSpan;
@@ -132,12 +131,7 @@ final class RunCursor implements Comparable<RunCursor> {
         }
         row = rows.next();
         position = hashKey(row);
-        if (row.hasChecksum()
-                && row.getChecksum() != RowChecksums.computeChecksum(position, row.getKey(), row.getValue())) {
-            throw Repository.createDamage(
-                    fileName,
-                    "has a row at position " + Positions.formatHex(position) + " that does not match its checksum");
-        }
+        caches.blocks().reader.checkRow(fileName, position, row);
         return true;
     }
 

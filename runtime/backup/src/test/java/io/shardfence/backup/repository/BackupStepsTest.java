@@ -8,6 +8,7 @@ import io.shardfence.api.admin.AdminException;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.env.BackupWorkers.CutPage;
 import io.shardfence.protocol.env.BackupWorkers.CutSource;
+import io.shardfence.protocol.env.VersionRange;
 import io.shardfence.protocol.wire.BackupManifest;
 import io.shardfence.protocol.wire.BackupState;
 import io.shardfence.protocol.wire.LayerFindings;
@@ -173,7 +174,8 @@ class BackupStepsTest {
     void unconfirmedShardIsReportedUntilAFullBackup() throws Exception {
         assertThat(finishBackup(uploadRows(prepareBackup(), true, "first")).getUnconfirmedShardsList())
                 .containsExactly(0);
-        assertThat(notices).anyMatch(notice -> notice.contains("no second replica has confirmed"));
+        assertThat(Catalog.findDefect(backups.catalog.readManifest(null)))
+                .hasValueSatisfying(defect -> assertThat(defect).contains("no second replica has confirmed"));
         assertThat(finishBackup(uploadRows(prepareBackup(), false, "second")).getUnconfirmedShardsList())
                 .containsExactly(0);
 
@@ -217,6 +219,7 @@ class BackupStepsTest {
                 .setBaseRowVersion(prepared.getBaseRowVersion())
                 .setPredecessorId(prepared.getPredecessorId())
                 .setContinuesPredecessor(true)
+                .setClusterVersion(VersionRange.VERSION_9)
                 .setCutIndexes(encodeIndex(cut.getIndex()))
                 .setChunkCount(chunkCount);
     }

@@ -109,7 +109,7 @@ class BackupVerifierTest {
     @Test
     void pruneReadsNoRowsIfABackupWasPublishedAfterTheVerifiedOne() throws Exception {
         String prunedId = backups.addBackup(true);
-        backups.addBackup(true);
+        verifyNew(backups.addBackup(true), 0);
         verifyNew(backups.addBackup(true), 0);
         backups.addBackup(false);
         List<String> readFiles = new CopyOnWriteArrayList<>();

@@ -50,7 +50,10 @@ class CatalogTest {
         }
 
         String fullId = backups.addBackup(true);
-        assertThat(catalog.pruneBackups(2, List.of()).getDeletedList()).hasSize(4);
+        // The intact backup stands in for the older of the two to keep.
+        assertThat(catalog.pruneBackups(2, List.of()).getDeletedList()).hasSize(3);
+        backups.expectRows(intactId, List.of(intactId));
+        assertThat(catalog.pruneBackups(1, List.of()).getKeptList()).containsExactly(fullId);
         backups.expectRows(fullId, List.of(fullId));
     }
 

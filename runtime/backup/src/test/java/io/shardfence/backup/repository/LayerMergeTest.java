@@ -213,16 +213,17 @@ class LayerMergeTest {
                         .setSpec(VerifySpec.newBuilder().setBackup(newestId).setOnlyNew(true))
                         .setItemCount(1)
                         .build());
-        Supplier<Pruner> pruners = () -> new Pruner(repository, catalog, true);
+        Supplier<Pruner> pruners = () -> new Pruner(repository, catalog);
         PruneSpec spec = PruneSpec.newBuilder().setKeep(2).build();
         assertThat(pruners.get().planPrune(spec).getDeletedIdsList()).hasSize(1);
 
-        for (String id : List.of(newestId, successorId)) {
-            Files.delete(listFiles(id + "/shard-0/rows-").get(0));
-            assertThatThrownBy(() -> pruners.get().planPrune(spec))
-                    .hasMessageContaining(id)
-                    .hasMessageContaining("is missing");
-        }
+        Files.delete(listFiles(successorId + "/shard-0/rows-").get(0));
+        assertThat(pruners.get().planPrune(spec).getDeletedIdsList()).isEmpty();
+
+        Files.delete(listFiles(newestId + "/shard-0/rows-").get(0));
+        assertThatThrownBy(() -> pruners.get().planPrune(spec))
+                .hasMessageContaining(newestId)
+                .hasMessageContaining("is missing");
     }
 
     @Test

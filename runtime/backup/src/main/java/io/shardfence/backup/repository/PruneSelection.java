@@ -1,0 +1,138 @@
+package io.shardfence.backup.repository;
+
+import io.shardfence.api.admin.AdminException;
+import io.shardfence.api.backup.Failures;
+import io.shardfence.protocol.Repositories;
+import io.shardfence.protocol.wire.BackupManifest;
+import io.shardfence.protocol.wire.BlobReference;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+
+/**
+ * Decides which expired backups of one history must stay. A backup is deleted only if the next newer one that stays is intact whenever it
+ * is. So the newest intact backup always stays, and a retained backup that is not intact has an intact substitute.
+ */
+final class PruneSelection {
+    private final Catalog catalog;
+    private final LayerChecks checks;
+    private final NavigableMap<String, BackupManifest> keptById = new TreeMap<>();
+    private final List<String> warnings = new ArrayList<>();
+
+    /** {@code retainedIds} has the newest backup of the history. Throws an {@link AdminException} if that one lacks a file. */
+    PruneSelection(Catalog catalog, LayerChecks checks, List<String> retainedIds) throws IOException {
+        this.catalog = catalog;
+        this.checks = checks;
+        for (String id : retainedIds) {
+            keptById.put(id, catalog.readManifest(id));
+        }
+        if (!keptById.isEmpty()) {
+            keptById.lastEntry().getValue().getLayersList().forEach(checks::requireFiles);
+        }
+    }
+
+    /** Returns the retained backups and their substitutes, ascending. */
+    List<String> listKeptIds() {
+        return List.copyOf(keptById.keySet());
+    }
+
+    List<String> listWarnings() {
+        return warnings;
+    }
+
+    /** {@code expiredIds} is ascending. Throws {@code rejected} if one of them may be intact, and all newer backups to keep are damaged. */
+    void addSubstitutes(List<String> expiredIds) throws IOException {
+        for (int index = expiredIds.size() - 1; index >= 0; index--) {
+            String id = expiredIds.get(index);
+            Optional<BackupManifest> expired = findReadableManifest(id);
+            Collection<BackupManifest> newer =
+                    keptById.tailMap(id, false).descendingMap().values();
+            if (expired.isEmpty()) {
+                requireReplacement(BackupManifest.getDefaultInstance(), newer);
+                continue;
+            }
+            BackupManifest successor =
+                    Objects.requireNonNull(keptById.higherEntry(id)).getValue();
+            Optional<String> problem = findNewDefect(successor, expired.get());
+            if (problem.isEmpty()) {
+                problem = checks.findDamage(listUnsharedLayers(successor, expired.get()));
+                // The expired backup stays in any case, so this reads no rows.
+                problem.ifPresent(unused -> requireUndamaged(expired.get(), newer, checks::findKnownDamage));
+            }
+            if (problem.isPresent()) {
+                keptById.put(id, expired.get());
+                warnings.add("warning: keeping backup " + id + ", because the next one to keep is not intact: "
+                        + problem.get());
+            }
+        }
+    }
+
+    /** Throws {@code rejected} unless some backup to keep is intact whenever the backup {@code id} is. */
+    void requireReplacement(String id) throws IOException {
+        requireReplacement(
+                findReadableManifest(id).orElse(BackupManifest.getDefaultInstance()),
+                keptById.descendingMap().values());
+    }
+
+    /** One failed read does not prove damage, so the callers take an empty result for an intact backup that shares no layer. */
+    private Optional<BackupManifest> findReadableManifest(String id) throws IOException {
+        try {
+            return catalog.findManifest(id);
+        } catch (AdminException e) {
+            return Optional.empty();
+        }
+    }
+
+    private void requireReplacement(BackupManifest deleted, Collection<BackupManifest> candidates) {
+        List<BackupManifest> complete = candidates.stream()
+                .filter(candidate -> findNewDefect(candidate, deleted).isEmpty())
+                .toList();
+        if (complete.isEmpty()) {
+            throw createRefusal(candidates.stream()
+                    .flatMap(candidate -> findNewDefect(candidate, deleted).stream())
+                    .limit(1)
+                    .toList());
+        }
+        requireUndamaged(deleted, complete, checks::findDamage);
+    }
+
+    private static void requireUndamaged(
+            BackupManifest deleted,
+            Collection<BackupManifest> candidates,
+            Function<List<BlobReference>, Optional<String>> damageFinder) {
+        Set<String> damages = new TreeSet<>();
+        for (BackupManifest candidate : candidates) {
+            Optional<String> damage = damageFinder.apply(listUnsharedLayers(candidate, deleted));
+            if (damage.isEmpty()) {
+                return;
+            }
+            damages.add(damage.get());
+        }
+        throw createRefusal(damages);
+    }
+
+    private static Optional<String> findNewDefect(BackupManifest kept, BackupManifest deleted) {
+        return Catalog.findDefect(deleted).isPresent() ? Optional.empty() : Catalog.findDefect(kept);
+    }
+
+    /** Damage in a layer that both backups have has ruined {@code deleted} too, so only the other layers count. */
+    private static List<BlobReference> listUnsharedLayers(BackupManifest kept, BackupManifest deleted) {
+        Set<String> sharedDirectories = FileCheck.listDirectories(deleted.getLayersList());
+        return kept.getLayersList().stream()
+                .filter(layer -> !sharedDirectories.contains(FileCheck.getDirectory(layer)))
+                .toList();
+    }
+
+    private static AdminException createRefusal(Collection<String> problems) {
+        return Failures.createRejected(Repositories.NO_INTACT_BACKUP + ", so nothing was deleted: "
+                + String.join("; ", problems) + "; run `shardfence backup --full`");
+    }
+}
