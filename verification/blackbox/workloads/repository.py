@@ -25,7 +25,8 @@ class RepositoryOperator(BackupOperator):
         if not self.accept_result(result):
             return False
         path = session.directory / "export.jsonl"
-        session.cli.require_success("export", *self.source, "--output", path)
+        backup_id = (result.reply or {})["backup"]
+        session.cli.require_success("export", *self.source, "--backup", backup_id, "--output", path)
         key_prefix = f'"{session.prefix}:'.encode()
         with path.open("rb", buffering=READ_BUFFER_BYTES) as lines:
             for row in (json.loads(line) for line in lines if key_prefix in line):
@@ -39,7 +40,7 @@ class RepositoryOperator(BackupOperator):
 
     def restore_backup(self) -> None:
         """Prunes first, which must keep every file that the newest backup needs."""
-        for arguments in (["backup", "prune", "--keep", "1"], ["verify"]):
+        for arguments in (["backup", "prune", "--local", "--keep", "1"], ["verify"]):
             result = self.session.cli.run_command(*arguments, *self.source)
             self.session.record.add_expectation("verify", f"exit code of {arguments}: {result}", result.exit_code, 0)
         self.restore_rows(self.source, self.session.record.repository_backups[-1].rows)

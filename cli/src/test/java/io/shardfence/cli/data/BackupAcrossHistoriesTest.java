@@ -7,6 +7,7 @@ import io.shardfence.api.local.LocalClusterOptions;
 import io.shardfence.cli.fixture.DiskCopies;
 import io.shardfence.cli.fixture.TestCluster;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.apache.commons.io.file.PathUtils;
@@ -61,6 +62,12 @@ class BackupAcrossHistoriesTest {
         cluster.getLocalCluster().startNode("coordinator-1");
         cluster.runJson(0, "recover", "--coordinators", "--timeout", "2m");
         TestRows.writeRows(cluster, Map.of("added", "after"));
+        // The recovered coordinators know the location, so a missing mount gets no new repository.
+        Path location = Path.of(getRepositoryOption().substring("--repository=".length()));
+        Path unmounted = Files.move(location, location.resolveSibling("unmounted"));
+        assertThat(cluster.runJson(3, "backup", getRepositoryOption()).toString())
+                .contains("--new-repository");
+        Files.move(unmounted, location);
         JsonNode backup = runBackup();
 
         assertThat(backup.get("incremental").asBoolean()).isTrue();

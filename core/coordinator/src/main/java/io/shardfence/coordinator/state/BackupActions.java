@@ -2,6 +2,8 @@ package io.shardfence.coordinator.state;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.Topologies;
+import io.shardfence.protocol.env.VersionRange;
 import io.shardfence.protocol.wire.BackupEvent;
 import io.shardfence.protocol.wire.CoordinatorCheckpoint;
 import io.shardfence.protocol.wire.FinishedBackup;
@@ -9,15 +11,19 @@ import io.shardfence.protocol.wire.KnownRepository;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.RecordBackupCommand;
 import io.shardfence.protocol.wire.RowVersioning;
+import io.shardfence.protocol.wire.Topology;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /** The row version, which every directive carries, the finished backup with the latest cut, and the repositories in use. See journal/decisions/row-versions.md. */
 public final class BackupActions {
     /** Every status lists them. A location that is used each night is never the least recently used of this many. */
     static final int MAX_REPOSITORY_COUNT = 32;
 
+    private final ClusterState state;
     private final StateContext context;
     private final List<KnownRepository> repositories;
     private final BackupBases bases;
@@ -25,7 +31,8 @@ public final class BackupActions {
     private FinishedBackup lastBackup;
     private int nextCutPauseMs;
 
-    BackupActions(StateContext context, CoordinatorCheckpoint checkpoint) {
+    BackupActions(ClusterState state, StateContext context, CoordinatorCheckpoint checkpoint) {
+        this.state = state;
         this.context = context;
         rowVersioning = checkpoint.getRowVersioning();
         lastBackup = checkpoint.getLastBackup();
@@ -65,6 +72,32 @@ public final class BackupActions {
         repositories.add(repository);
         if (repositories.size() > MAX_REPOSITORY_COUNT) {
             repositories.remove(0);
+        }
+        publishRepositories();
+    }
+
+    /** The servers store the topology, so the records outlast the coordinators' disks. It changes only with a new location or id. */
+    void publishRepositories() {
+        Topology topology = state.getTopology();
+        Map<String, String> idsByLocation = new TreeMap<>();
+        repositories.forEach(known -> idsByLocation.put(known.getLocation(), known.getRepositoryId()));
+        if (Topologies.getClusterVersion(topology) >= VersionRange.VERSION_9
+                && !state.isRolledBack()
+                && !idsByLocation.equals(topology.getRepositoryIdsMap())) {
+            state.membership.publishTopology(
+                    topology.toBuilder().clearRepositoryIds().putAllRepositoryIds(idsByLocation));
+        }
+    }
+
+    /** Gives {@code checkpoint} the repositories of {@code topology}, which the servers have stored, in place of older records. */
+    static void recoverRepositories(CoordinatorCheckpoint.Builder checkpoint, Topology topology) {
+        if (topology.getRepositoryIdsCount() > 0) {
+            checkpoint.clearRepositories();
+            new TreeMap<>(topology.getRepositoryIdsMap())
+                    .forEach((location, id) -> checkpoint
+                            .addRepositoriesBuilder()
+                            .setLocation(location)
+                            .setRepositoryId(id));
         }
     }
 

@@ -105,7 +105,7 @@ public final class ClusterState implements CoordinatorView {
         commands = new CommandActions(this, context, checkpoint);
         restores = new RestoreActions(this, context, checkpoint);
         volumes = new VolumeActions(this, context, checkpoint);
-        backups = new BackupActions(context, checkpoint);
+        backups = new BackupActions(this, context, checkpoint);
         schedule = new ScheduleActions(this, context, checkpoint);
         moves = new MoveActions(this, context, copies, checkpoint);
         jobActions = new JobActions(this, context);

@@ -96,6 +96,7 @@ public final class RecoveryActions {
                         Outcomes.createRejected("the coordinators were recovered before the command had drained")));
         checkpoint.getVolumesBuilder().clearOpen().clearMarkedNodes();
         ScheduleActions.recoverSchedule(checkpoint, begin.getSpec().getTopology());
+        BackupActions.recoverRepositories(checkpoint, begin.getSpec().getTopology());
         ChunkMap.deleteOwners(context.store);
         long firstId = begin.getSpec().getTopology().getHistoryNumber() << HISTORY_ID_BITS;
         return state.reopen(checkpoint

@@ -22,6 +22,7 @@ public final class UpgradeActions {
             }
             state.membership.publishTopology(
                     state.getTopology().toBuilder().setClusterVersion(check.getTargetVersion()));
+            state.backups.publishRepositories();
             context.listener.onSettingsChanged();
         }
         return Outcomes.createOk()
