@@ -51,6 +51,16 @@ class SplitScenariosTest {
     }
 
     @Test
+    void hotChunkSplitsWhileTheLeaderChangesEveryThreeSeconds() {
+        simulation.requireOutcome(Commands.createStart("start"), OUTCOME_STATUS_OK);
+        simulation.getScheduler().repeat(3_000, () -> simulation.getOperator().requestStepDown(3_000));
+
+        readUntilHotKeysAreSpread();
+
+        assertThat(cluster.getTopology().getChunkCount()).isGreaterThan(CHUNK_COUNT);
+    }
+
+    @Test
     void singleHotKeyCausesNoSplit() {
         simulation.requireOutcome(Commands.createStart("start"), OUTCOME_STATUS_OK);
 

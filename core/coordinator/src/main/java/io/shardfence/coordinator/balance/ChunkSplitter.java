@@ -4,14 +4,12 @@ import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.context.OperationRates;
 import io.shardfence.coordinator.context.Proposer;
 import io.shardfence.coordinator.job.DrainDriver;
-import io.shardfence.protocol.wire.ChunkActivity;
 import io.shardfence.protocol.wire.ChunkSizes;
 import io.shardfence.protocol.wire.CoordinatorAction;
 import io.shardfence.protocol.wire.Split;
 import io.shardfence.protocol.wire.Topology;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Proposes a split when the chunks have grown, or when one chunk has load that could be spread. See journal/decisions/chunk-splits.md. */
 public final class ChunkSplitter {
@@ -21,16 +19,15 @@ public final class ChunkSplitter {
     /** Chunks never merge, so load alone adds no more than this. */
     private static final int MAX_HOT_CHUNKS_PER_SHARD = 1_024;
 
-    /** The share of a hot shard's operations that splitting its hottest chunk must make movable. */
-    private static final double MIN_SEPARABLE_SHARE = 0.25;
-
-    private static final long LOAD_SAMPLE_INTERVAL_MS = 1_000;
+    /** {@link HotChunkMover} gets a turn with the latest rates first, because chunks never merge. Most terms must be longer. */
+    private static final long LOAD_SPLIT_DELAY_MS = 3 * HotChunkMover.INTERVAL_MS / 2;
 
     private final LeaderContext context;
     private final Proposer proposer;
     private final OperationRates rates;
-    private final Map<Integer, Long> separableSinceMsByShard = new TreeMap<>();
-    private long nextLoadSampleMs = Long.MIN_VALUE;
+    /** Since when in this term a split could spread some shard's load, or null. */
+    private @Nullable Long separableSinceMs;
+
     private boolean proposing;
 
     public ChunkSplitter(LeaderContext context, Proposer proposer, OperationRates rates) {
@@ -49,13 +46,13 @@ public final class ChunkSplitter {
     }
 
     public void proposeSplitIfDue(boolean isWindowOpen, boolean areReplicasSettled) {
-        sampleLoad(isWindowOpen && areReplicasSettled);
+        checkLoad(isWindowOpen && areReplicasSettled);
         if (!proposing
                 && isWindowOpen
                 && context.state().splits.findBlocker() == null
                 && (hasLastingSeparableLoad() || hasOversizedChunks(context))) {
             proposing = true;
-            separableSinceMsByShard.clear();
+            separableSinceMs = null;
             Split.Builder split = Split.newBuilder()
                     .setChunkCount(context.state().getTopology().getChunkCount());
             proposer.submitAction(CoordinatorAction.newBuilder().setSplit(split), result -> proposing = false);
@@ -77,40 +74,33 @@ public final class ChunkSplitter {
                 && 2 * context.state().getTopology().getChunkCount() <= maxChunkCount;
     }
 
-    /** The period begins once a shard counts as hot, so that moving leaders and whole chunks is tried first. */
     private boolean hasLastingSeparableLoad() {
-        return separableSinceMsByShard.values().stream()
-                .anyMatch(sinceMs -> context.getNowMs() - sinceMs >= OperationRates.PERIOD_MS);
+        return separableSinceMs != null && context.getNowMs() - separableSinceMs >= LOAD_SPLIT_DELAY_MS;
     }
 
-    private void sampleLoad(boolean canMoveHotChunks) {
-        if (context.getNowMs() < nextLoadSampleMs) {
-            return;
-        }
-        nextLoadSampleMs = context.getNowMs() + LOAD_SAMPLE_INTERVAL_MS;
-        List<Integer> shards = context.state().membership.getActiveShards();
-        boolean canSpread = canMoveHotChunks
-                && shards.size() > 1
-                && allowsSplit(context, MAX_HOT_CHUNKS_PER_SHARD * shards.size())
+    private void checkLoad(boolean canMoveHotChunks) {
+        int shardCount = context.state().membership.getActiveShards().size();
+        boolean isSeparable = canMoveHotChunks
+                && shardCount > 1
+                && allowsSplit(context, MAX_HOT_CHUNKS_PER_SHARD * shardCount)
                 && context.canOpenMoves("")
-                && !context.state().copies.hasBalancerCopy();
-        List<Integer> separable =
-                canSpread ? shards.stream().filter(this::hasSeparableLoad).toList() : List.of();
-        separableSinceMsByShard.keySet().retainAll(separable);
-        separable.forEach(shard -> separableSinceMsByShard.putIfAbsent(shard, context.getNowMs()));
+                && !context.state().copies.hasBalancerCopy()
+                && rates.getSeparableShards().stream().anyMatch(this::canSpreadHottestChunk);
+        if (!isSeparable) {
+            separableSinceMs = null;
+        } else if (separableSinceMs == null) {
+            separableSinceMs = context.getNowMs();
+        }
     }
 
-    /** Only the hottest chunk counts, because the others can move whole. */
-    private boolean hasSeparableLoad(int shard) {
+    private boolean canSpreadHottestChunk(int shard) {
         ChunkSizes report = context.reports().getChunkSizes(shard);
-        if (!rates.isHot(shard) || report.getHottestChunksCount() == 0 || !context.isResponsive(shard)) {
-            return false;
-        }
-        ChunkActivity hottest = report.getHottestChunks(0);
-        return (double) hottest.getSeparableOperationsPerSecond()
-                        >= MIN_SEPARABLE_SHARE
-                                * (double) Math.max(rates.getRate(shard).minRate(), report.getOperationsPerSecond())
-                && DrainDriver.getAllowedRecipients(context.state(), hottest.getChunk(), -1)
+        return report.getHottestChunksCount() > 0
+                && context.isResponsive(shard)
+                && DrainDriver.getAllowedRecipients(
+                                        context.state(),
+                                        report.getHottestChunks(0).getChunk(),
+                                        -1)
                                 .size()
                         > 1;
     }

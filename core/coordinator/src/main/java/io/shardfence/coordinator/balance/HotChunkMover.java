@@ -22,7 +22,7 @@ public final class HotChunkMover {
     /** Each candidate costs a scan of the shards, and a stop must not wait for many of those. */
     private static final int MAX_CANDIDATE_COUNT = 32;
 
-    private static final long INTERVAL_MS = 1_000;
+    static final long INTERVAL_MS = 1_000;
 
     private final LeaderContext context;
     private final MoveOpener opener;

@@ -8,6 +8,7 @@ import io.shardfence.protocol.wire.ShardInfo;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -27,8 +28,15 @@ public final class OperationRates {
     /** The factor by which a shard's rate must differ from its recorded weight before that changes. */
     private static final double MIN_WEIGHT_DRIFT = 1.75;
 
+    /** The share of a hot shard's operations that splitting its hottest chunk must make movable. */
+    private static final double MIN_SEPARABLE_SHARE = 0.25;
+
     private final Scheduler scheduler;
     private final ShardReports reports;
+    /** Since when each hot shard has had separable load, in every sample, while its chunks could move whole. */
+    private final Map<Integer, Long> separableSinceMsByShard = new TreeMap<>();
+
+    private List<Integer> separableShards = List.of();
     private Int2ObjectMap<ShardRate> finishedRates = Int2ObjectMaps.emptyMap();
     private Int2ObjectMap<ShardRate> runningRates = new Int2ObjectLinkedOpenHashMap<>();
     private long ordinaryRate = MIN_ORDINARY_RATE;
@@ -62,6 +70,8 @@ public final class OperationRates {
     public void restart() {
         finishedRates = Int2ObjectMaps.emptyMap();
         runningRates.clear();
+        separableSinceMsByShard.clear();
+        separableShards = List.of();
         nextSampleMs = scheduler.getNowMs();
         periodEndMs = scheduler.getNowMs() + PERIOD_MS;
     }
@@ -102,6 +112,35 @@ public final class OperationRates {
                     .average()
                     .orElse(0));
         }
+        List<Integer> separable = state.canOpenMoves("") && !state.copies.hasBalancerCopy()
+                ? state.membership.getActiveShards().stream()
+                        .filter(this::hasSeparableLoad)
+                        .toList()
+                : List.of();
+        separableSinceMsByShard.keySet().retainAll(separable);
+        separable.forEach(shard -> separableSinceMsByShard.putIfAbsent(shard, scheduler.getNowMs()));
+        separableShards = separableSinceMsByShard.entrySet().stream()
+                .filter(entry -> scheduler.getNowMs() - entry.getValue() >= PERIOD_MS)
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    /**
+     * Returns the shards whose load a split of their hottest chunk could have spread for a whole period. That period begins once a shard
+     * counts as hot, so that moving leaders and whole chunks is tried first.
+     */
+    public List<Integer> getSeparableShards() {
+        return separableShards;
+    }
+
+    /** Only the hottest chunk counts, because the others can move whole. */
+    private boolean hasSeparableLoad(int shard) {
+        ChunkSizes report = reports.getChunkSizes(shard);
+        return isHot(shard)
+                && report.getHottestChunksCount() > 0
+                && (double) report.getHottestChunks(0).getSeparableOperationsPerSecond()
+                        >= MIN_SEPARABLE_SHARE
+                                * (double) Math.max(getRate(shard).minRate(), report.getOperationsPerSecond());
     }
 
     public ShardRate getRate(int shard) {
