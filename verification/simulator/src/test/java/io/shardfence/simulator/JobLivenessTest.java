@@ -35,6 +35,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 class JobLivenessTest {
     private static final int SERVER_COUNT = 6;
     private static final long FAULT_INTERVAL_MS = 3_000;
+    private static final long HOLD_INTERVAL_MS = 10_000;
+    private static final long HOLD_DURATION_MS = 200;
     private static final long ROUTER_TIMEOUT_MS = 1_800;
     private static final int BYTES_PER_SECOND = 128 << 10;
     private static final int ROW_BYTES = 8_000;
@@ -56,7 +58,10 @@ class JobLivenessTest {
         NONE,
         DONOR_HANDOVER,
         DONOR_RESTART,
-        RECIPIENT_HANDOVER
+        RECIPIENT_HANDOVER,
+        COORDINATOR_HANDOVER,
+        /** As that of a scheduled backup. */
+        SHORT_HOLD
     }
 
     @ParameterizedTest
@@ -82,7 +87,13 @@ class JobLivenessTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"SERVER_RATE, DONOR_HANDOVER", "JOB_RATE, DONOR_RESTART", "JOB_RATE, RECIPIENT_HANDOVER"})
+    @CsvSource({
+        "SERVER_RATE, DONOR_HANDOVER",
+        "JOB_RATE, DONOR_RESTART",
+        "JOB_RATE, RECIPIENT_HANDOVER",
+        "JOB_RATE, COORDINATOR_HANDOVER",
+        "JOB_RATE, SHORT_HOLD"
+    })
     void insertsDoNotOutrunTheCopy(Limit limit, Fault fault) {
         startCluster(SERVER_COUNT, 3);
         insertRows(35, 4 * ROW_BYTES);
@@ -204,7 +215,8 @@ class JobLivenessTest {
             setCopyLinkProfile(LinkProfile.LAN.withBytesPerSecond(BYTES_PER_SECOND));
         }
         beginReshard(limit == Limit.JOB_RATE ? BYTES_PER_SECOND : 0);
-        cluster.getScheduler().repeat(FAULT_INTERVAL_MS, () -> injectFault(fault));
+        cluster.getScheduler()
+                .repeat(fault == Fault.SHORT_HOLD ? HOLD_INTERVAL_MS : FAULT_INTERVAL_MS, () -> injectFault(fault));
     }
 
     private void beginReshard(long bytesPerSecond) {
@@ -227,8 +239,28 @@ class JobLivenessTest {
             case DONOR_RESTART ->
                 cluster.findShardLeader(0)
                         .ifPresent(node -> NodeFaults.crashNode(node).run());
+            case COORDINATOR_HANDOVER -> simulation.getOperator().requestStepDown(FAULT_INTERVAL_MS);
+            case SHORT_HOLD -> placeShortHold();
             case NONE -> {}
         }
+    }
+
+    private void placeShortHold() {
+        String id = "hold-" + cluster.getScheduler().getNowMs();
+        simulation
+                .getOperator()
+                .sendCommand(
+                        Commands.createStop(id),
+                        FAULT_INTERVAL_MS,
+                        stop -> cluster.getScheduler()
+                                .schedule(
+                                        HOLD_DURATION_MS,
+                                        () -> simulation
+                                                .getOperator()
+                                                .sendCommand(
+                                                        Commands.createStartByHold("end-" + id, "default"),
+                                                        FAULT_INTERVAL_MS,
+                                                        start -> {})));
     }
 
     private void moveLeader(int shard) {

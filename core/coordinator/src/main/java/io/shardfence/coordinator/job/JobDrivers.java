@@ -62,9 +62,14 @@ public final class JobDrivers {
                 shareRate(job, driver);
             }
             publishLatencyBudget(job, driver);
-            if (context.canOpenMoves(job.getId())) {
+            if (context.state().canOpenMoves(job.getId())) {
                 int slotCount = opener.getSlotCount(job.getId());
-                driver.advanceJob(job);
+                if (context.isLeadershipWitnessed()) {
+                    driver.advanceJob(job);
+                } else {
+                    // The witnesses answer the term's first lists, which would otherwise interrupt every catch-up.
+                    driver.admitCatchUps(job);
+                }
                 if (opener.getSlotCount(job.getId()) > slotCount) {
                     shareRate(job, driver);
                 }

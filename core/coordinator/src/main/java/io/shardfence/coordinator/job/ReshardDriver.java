@@ -110,10 +110,7 @@ final class ReshardDriver extends JobDriver {
     public void advanceJob(ActiveJob job) {
         openMoves(resumable, () -> true);
         openMoves(awaitingSlot, () -> canOpenMove(job));
-        if (unscanned.isEmpty()) {
-            admitCatchUps(emptyCatchUps, false, job);
-            admitCatchUps(pendingCatchUps, true, job);
-        }
+        admitCatchUps(job);
         int frozenCount = getCount(MoveStage.FREEZING) + getCount(MoveStage.RECEIPTED);
         if (getCount(MoveStage.NO_MOVE) + getCount(MoveStage.DECIDING) > 0) {
             if (frozenCount > 0) {
@@ -124,6 +121,14 @@ final class ReshardDriver extends JobDriver {
             copies.forEach(tracked -> tracked.setStage(MoveStage.DECIDING));
         } else if (frozenCount > 0 ? frozenCount < copies.size() : isReadyToFreeze()) {
             copies.stream().filter(tracked -> !tracked.stage.isFrozen()).forEach(cutover::freezeMove);
+        }
+    }
+
+    @Override
+    public void admitCatchUps(ActiveJob job) {
+        if (unscanned.isEmpty()) {
+            admitCatchUps(emptyCatchUps, false, job);
+            admitCatchUps(pendingCatchUps, true, job);
         }
     }
 

@@ -38,6 +38,9 @@ public abstract class JobDriver {
     /** Opens moves, freezes or commits as far as is possible now. The job is neither held nor paused. */
     public abstract void advanceJob(ActiveJob job);
 
+    /** Lets open moves send their changes. That opens, freezes and commits nothing, so it needs no witnessed leadership. */
+    public void admitCatchUps(ActiveJob job) {}
+
     public abstract JobProgress getProgress(ActiveJob job);
 
     /** Returns the number of copies that have yet to be made. */

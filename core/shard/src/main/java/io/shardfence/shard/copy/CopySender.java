@@ -193,7 +193,9 @@ public final class CopySender {
         }
         if (!copy.sendsChanges()) {
             caughtUpMoveId = 0;
-            admission.resetCredit();
+            admission.suspendCredit();
+        } else if (admission.isSuspended()) {
+            admission.resumeCredit(source.estimateChangeBytes(acceptedCursor));
         } else if (admission.isExhausted()
                 && source.isComplete(acceptedCursor)
                 && replica.getUnappliedByteCount() < server.rules().getMaxPageBytes()) {

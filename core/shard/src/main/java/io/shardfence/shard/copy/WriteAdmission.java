@@ -8,6 +8,8 @@ import io.shardfence.shard.state.Copy;
 import io.shardfence.shard.state.CopySource;
 import io.shardfence.shard.state.RecentChanges;
 import io.shardfence.shard.state.RowFormat;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Delays users' writes to the chunks of one copy while they outrun it. A write never waits for a faulty recipient. */
 final class WriteAdmission {
@@ -24,6 +26,10 @@ final class WriteAdmission {
     private final ScanCredit scanCredit;
     private long recipientGraceEndMs = Long.MIN_VALUE;
     private boolean awaitsTakeoverCursor;
+    private @Nullable Suspension suspension;
+
+    /** The net balance of the credit, and the copy's count of changed bytes, when the copy ceased to send changes. */
+    private record Suspension(long balanceBytes, long changeByteCount) {}
 
     /** The state of the copy's stream. */
     interface Sender {
@@ -110,6 +116,31 @@ final class WriteAdmission {
 
     void resetCredit() {
         writeCredit.resetBalance();
+    }
+
+    /** Admits all writes while the copy sends no changes, as during a hold, because no batch would earn them credit. */
+    void suspendCredit() {
+        if (suspension == null) {
+            suspension = new Suspension(writeCredit.getNetBalance(), copy.getChangeByteCount());
+        }
+        writeCredit.resetBalance();
+    }
+
+    boolean isSuspended() {
+        return suspension != null;
+    }
+
+    /**
+     * If writes were outrunning the copy before its suspension, they keep their balance, and owe what they have added since, up to
+     * {@code backlogBytes}. With a new credit after each of many short holds, the backlog would never shrink.
+     */
+    void resumeCredit(long backlogBytes) {
+        Suspension ended = Objects.requireNonNull(suspension);
+        suspension = null;
+        if (ended.balanceBytes() < writeCredit.getInitialBytes() / 2 && backlogBytes > writeCredit.getInitialBytes()) {
+            long addedBytes = copy.getChangeByteCount() - ended.changeByteCount();
+            writeCredit.setBalance(Math.max(-backlogBytes, ended.balanceBytes() - addedBytes));
+        }
     }
 
     /** See {@link WriteCredit#chargeRelistedKeys}. */

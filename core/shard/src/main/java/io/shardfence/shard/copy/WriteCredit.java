@@ -36,7 +36,7 @@ final class WriteCredit {
 
     /** Returns whether writes that could not be delayed have made the backlog too large for a freeze. */
     boolean isOverdrawn() {
-        return balanceBytes - debtBytes < -initialBytes - maxWriteBytes;
+        return getNetBalance() < -initialBytes - maxWriteBytes;
     }
 
     /** Keeps one write of {@code byteCount} bytes from overdrawing the credit, or a stream of them would prevent every freeze. */
@@ -58,6 +58,10 @@ final class WriteCredit {
 
     long getInitialBytes() {
         return initialBytes;
+    }
+
+    long getNetBalance() {
+        return balanceBytes - debtBytes;
     }
 
     /** A negative {@code byteCount} is a debt. */
