@@ -6,12 +6,14 @@ import io.shardfence.cli.support.ClusterCommand;
 import io.shardfence.cli.support.CommandGroup;
 import io.shardfence.cli.support.ExitCodes;
 import io.shardfence.cli.support.Table;
+import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.env.VersionRange;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CommandReply;
 import io.shardfence.protocol.wire.FinalizeUpgradeCommand;
 import io.shardfence.protocol.wire.UpgradeNode;
 import io.shardfence.protocol.wire.UpgradeReply;
+import io.shardfence.protocol.wire.UpgradeState;
 import io.shardfence.protocol.wire.VersionReport;
 import picocli.CommandLine;
 
@@ -19,11 +21,39 @@ import picocli.CommandLine;
         description = "Show the progress of a rolling upgrade, or finalize it.",
         subcommands = {UpgradeCommand.ShowUpgrade.class, UpgradeCommand.FinalizeUpgrade.class})
 public final class UpgradeCommand extends CommandGroup {
+    /**
+     * A leader of the earlier release knows of this one only from the nodes that it hears, so it takes the upgrade for finalized while
+     * the only upgraded node is down. That is the usual reason to roll back.
+     */
+    static UpgradeReply accountForSilentNodes(UpgradeReply upgrade) {
+        boolean mayBeUpgrading = upgrade.getState() == UpgradeState.UPGRADE_STATE_FINALIZED
+                && upgrade.getClusterVersion() < VersionRange.SUPPORTED.max()
+                && !upgrade.getNodesList().stream().allMatch(UpgradeNode::hasVersion);
+        return mayBeUpgrading
+                ? upgrade.toBuilder()
+                        .setState(UpgradeState.UPGRADE_STATE_IN_PROGRESS)
+                        .setRollbackPossible(true)
+                        .build()
+                : upgrade;
+    }
+
+    /** A cluster in which no node has this release finalizes the version that it already has, which is not what the caller asked for. */
+    static CommandReply requireOwnVersion(CommandReply reply) {
+        int clusterVersion = reply.getOutcome().getClusterVersion();
+        if (ExitCodes.getExitCode(reply) != ExitCodes.OK || clusterVersion >= VersionRange.SUPPORTED.max()) {
+            return reply;
+        }
+        return reply.toBuilder()
+                .setOutcome(Outcomes.createRejected("the cluster version stays " + clusterVersion
+                        + ", because no node ran a release that supports " + VersionRange.SUPPORTED.max()))
+                .build();
+    }
+
     @CommandLine.Command(name = "status", description = "Show each node's version, and whether a rollback is possible.")
     static final class ShowUpgrade extends ClusterCommand {
         @Override
         protected int runCommand(AdminClient admin) {
-            UpgradeReply upgrade = admin.getUpgrade();
+            UpgradeReply upgrade = accountForSilentNodes(admin.getUpgrade());
             printResult(upgrade, () -> describeState(upgrade) + "\n\n" + createTable(upgrade));
             return ExitCodes.OK;
         }
@@ -72,7 +102,7 @@ public final class UpgradeCommand extends CommandGroup {
                     "finalize",
                     Command.newBuilder().setFinalizeUpgrade(FinalizeUpgradeCommand.getDefaultInstance()));
             return reportReply(
-                    reply,
+                    requireOwnVersion(reply),
                     () -> "Every shard uses cluster version "
                             + reply.getOutcome().getClusterVersion() + ".");
         }
