@@ -79,7 +79,8 @@ public final class ExportCommand extends ClusterCommand {
                     "export",
                     "backup " + manifest.getBackupId() + " in "
                             + repository.getAccess().getLocation(),
-                    output.toString());
+                    output.toString(),
+                    /* needsCluster= */ false);
             BackupExport export = new BackupExport(new BackupReader(repository, manifest), selection);
             if (baseBackupId == null) {
                 return writeRows(export::readRows, selection, manifest);
@@ -94,7 +95,7 @@ public final class ExportCommand extends ClusterCommand {
     @Override
     protected int runCommand(AdminClient admin) throws IOException, InterruptedException {
         RowSelection selection = selectionOptions.createSelection();
-        recordLocalCommand("export", "cluster", output.toString());
+        recordLocalCommand("export", "cluster", output.toString(), /* needsCluster= */ true);
         try (ShardfenceClient client = ShardfenceClient.connect(getClusterFile(), getTimeout())) {
             ClusterExport export =
                     new ClusterExport(client, getClusterFile().shards().size(), getTimeout());

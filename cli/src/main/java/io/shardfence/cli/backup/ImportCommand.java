@@ -54,7 +54,8 @@ public final class ImportCommand extends ClusterCommand {
         recordLocalCommand(
                 "import",
                 paths.stream().map(Path::toString).collect(Collectors.joining(", ")),
-                overwrite ? "cluster, with --overwrite" : "cluster");
+                overwrite ? "cluster, with --overwrite" : "cluster",
+                /* needsCluster= */ true);
         FileImport.Result result = new FileImport(
                         new LoadJobs(admin, getTimeout(), new JobWatcher(admin, getErr())::awaitResult),
                         overwrite,

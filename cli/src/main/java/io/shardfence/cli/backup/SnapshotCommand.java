@@ -29,7 +29,7 @@ public final class SnapshotCommand extends ClusterCommand {
 
     @Override
     protected int runCommand(AdminClient admin) throws IOException, InterruptedException {
-        recordLocalCommand("snapshot", "shard " + shard, output.toString());
+        recordLocalCommand("snapshot", "shard " + shard, output.toString(), /* needsCluster= */ true);
         SnapshotInfo snapshot;
         try (SignalGuard unused = new SignalGuard();
                 ShardfenceClient client = ShardfenceClient.connect(getClusterFile(), getTimeout())) {

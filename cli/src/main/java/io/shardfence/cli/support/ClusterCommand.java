@@ -39,9 +39,10 @@ public abstract class ClusterCommand extends CliCommand {
     }
 
     /** See {@link LocalCommandAudit}. It does nothing without a cluster file. */
-    protected final void recordLocalCommand(String name, String source, String destination) {
+    protected final void recordLocalCommand(String name, String source, String destination, boolean needsCluster) {
         if (cluster.isPresent()) {
-            new LocalCommandAudit(this::getClusterFile, this::printNotice).recordCommand(name, source, destination);
+            new LocalCommandAudit(this::getClusterFile, this::printNotice)
+                    .recordCommand(name, source, destination, needsCluster);
         }
     }
 

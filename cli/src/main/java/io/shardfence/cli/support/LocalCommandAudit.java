@@ -1,9 +1,11 @@
 package io.shardfence.cli.support;
 
 import io.shardfence.api.admin.AdminClient;
+import io.shardfence.api.admin.AdminException;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.ConfigException;
 import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.Users;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.LocalCommandRecord;
 import io.shardfence.protocol.wire.Outcome;
@@ -20,7 +22,13 @@ public record LocalCommandAudit(Supplier<ClusterFile> fileLoader, Consumer<Strin
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
     private static final int MAX_TEXT_LENGTH = 1_000;
 
+    /** For a command that uses only a repository, and so needs no role. */
     public void recordCommand(String name, String source, String destination) {
+        recordCommand(name, source, destination, /* needsCluster= */ false);
+    }
+
+    /** Throws if {@code needsCluster}, and the caller's role may not run operator commands, as its last requests would show. */
+    public void recordCommand(String name, String source, String destination, boolean needsCluster) {
         Command command = Command.newBuilder()
                 .setId(CommandIds.generateId(name))
                 .setLocalCommand(LocalCommandRecord.newBuilder()
@@ -34,7 +42,9 @@ public record LocalCommandAudit(Supplier<ClusterFile> fileLoader, Consumer<Strin
         } catch (ConfigException e) {
             outcome = Outcomes.createRejected(String.valueOf(e.getMessage()));
         }
-        if (outcome.getStatus() != OutcomeStatus.OUTCOME_STATUS_OK) {
+        if (needsCluster && Users.isRoleRefusal(outcome.getReason())) {
+            throw new AdminException(outcome);
+        } else if (outcome.getStatus() != OutcomeStatus.OUTCOME_STATUS_OK) {
             notices.accept("warning: the audit log may lack this " + name + ": " + outcome.getReason());
         }
     }

@@ -58,17 +58,34 @@ abstract class UserChange extends ChangeCommand {
 
     private static boolean awaitVersion(AdminClient admin, NodeEntry node, long version) {
         long deadlineNs = System.nanoTime() + NODE_TIMEOUT.toNanos();
-        try {
-            while (admin.getNode(node).getTopologyVersion() < version) {
-                if (System.nanoTime() - deadlineNs > 0) {
-                    return false;
+        do {
+            try {
+                if (admin.getNode(node).getTopologyVersion() >= version) {
+                    return true;
                 }
-                LockSupport.parkNanos(POLL_INTERVAL_NS);
+            } catch (AdminException e) {
+                if (!isRejection(e)) {
+                    return false;
+                } else if (hasEndedOwnCredential(admin)) {
+                    return true;
+                }
+                // The node does not know the caller yet, so its users are outdated.
             }
-            return true;
+            LockSupport.parkNanos(POLL_INTERVAL_NS);
+        } while (System.nanoTime() - deadlineNs < 0);
+        return false;
+    }
+
+    private static boolean hasEndedOwnCredential(AdminClient admin) {
+        try {
+            admin.getTopology();
+            return false;
         } catch (AdminException e) {
-            // The caller has ended its own credential.
-            return e.getOutcome().getStatus() == OutcomeStatus.OUTCOME_STATUS_REJECTED;
+            return isRejection(e);
         }
+    }
+
+    private static boolean isRejection(AdminException failure) {
+        return failure.getOutcome().getStatus() == OutcomeStatus.OUTCOME_STATUS_REJECTED;
     }
 }

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.data.KeyPage;
 import io.shardfence.api.data.ShardfenceClient;
@@ -24,6 +27,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -277,6 +281,25 @@ class CredentialRotationTest {
         assertThat(cluster.runJson(0, "user", "list").findValuesAsText("name"))
                 .contains("ada")
                 .doesNotContain("late");
+    }
+
+    @Test
+    void removalNamesANodeThatDoesNotKnowItsCaller() throws IOException {
+        logins.addUser("bob", "writer");
+        cluster.killNode("server-3");
+        logins.savePassword(logins.addUser("ada", "admin"));
+        // It answers as a node does whose users date from before the caller's.
+        Credentials credentials = logins.file().getCredentials();
+        EventLoopGroup group = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+        try {
+            OutdatedNode.listen(
+                    group, credentials, logins.file().getNode("server-3").httpPort());
+
+            assertThat(cluster.runCli("user", "remove", "bob").expectExitCode(0).err())
+                    .contains("have not confirmed", "server-3");
+        } finally {
+            group.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+        }
     }
 
     @Test

@@ -12,6 +12,7 @@ import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.api.data.WriteBatch;
 import io.shardfence.api.local.LocalClusterOptions;
 import io.shardfence.cli.fixture.Cli;
+import io.shardfence.cli.fixture.CliResult;
 import io.shardfence.cli.fixture.TestCluster;
 import io.shardfence.config.Credentials;
 import io.shardfence.protocol.Outcomes;
@@ -35,6 +36,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import redis.clients.jedis.Jedis;
@@ -57,6 +59,21 @@ class UserRolesTest {
                         .err())
                 .contains("has no credentials_directory");
         logins = new Logins(CLUSTER, CLUSTER.restartWithCredentials());
+    }
+
+    @Test
+    void exportAndImportOfAnApplicationsUserAreRefusedBeforeAnyRow(@TempDir Path directory) throws IOException {
+        String password = logins.addUser("importer", "writer");
+        Path input = Files.writeString(directory.resolve("input"), "{\"key\":\"unaudited\",\"value\":\"1\"}\n");
+
+        CliResult imported = Credentials.runWithPassword(password, () -> CLUSTER.runCli("import", input.toString()));
+        CliResult exported = Credentials.runWithPassword(password, () -> CLUSTER.runCli("export", "--output", "-"));
+
+        assertThat(imported.expectExitCode(3).err()).contains("may not run operator commands");
+        assertThat(exported.expectExitCode(3).out()).isEmpty();
+        try (Jedis jedis = logins.connectResp("server-1", "importer", password)) {
+            assertThat(jedis.exists("unaudited")).isFalse();
+        }
     }
 
     @ParameterizedTest

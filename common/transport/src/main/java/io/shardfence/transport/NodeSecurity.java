@@ -3,6 +3,7 @@ package io.shardfence.transport;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
 import io.shardfence.config.Credentials;
+import io.shardfence.protocol.Users;
 import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.transport.auth.Authenticator;
 import io.shardfence.transport.auth.Principal;
@@ -64,6 +65,6 @@ public final class NodeSecurity extends PeerSecurity {
         boolean isStarting = System.nanoTime() - startTimeNs < STARTUP_NS;
         return new ClientAccess.Denied(new ClientRefusal(
                 isStarting ? ResultCode.RESULT_CODE_NOT_LEADER : ResultCode.RESULT_CODE_INVALID,
-                "the password is not that of a user of this cluster"));
+                Users.UNKNOWN_PASSWORD_REASON));
     }
 }

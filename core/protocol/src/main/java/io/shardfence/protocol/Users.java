@@ -13,6 +13,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
@@ -33,6 +34,9 @@ public final class Users {
     public static final String NAME_SYNTAX =
             "1 to 48 letters, digits, '.', '_' or '-', beginning with a letter or digit";
 
+    /** With this a node refuses the operations of a Java client. Its users may be outdated, so other nodes may accept that client. */
+    public static final String UNKNOWN_PASSWORD_REASON = "the password is not that of a user of this cluster";
+
     /** The credential files that count as users until they are retired. */
     public static final List<User> FILE_USERS = List.of(
             createFileUser(OPERATOR_TOKEN, UserRole.USER_ROLE_ADMIN),
@@ -42,6 +46,8 @@ public final class Users {
 
     /** Shorter than a generated password, so that one which is sent as a name is never logged. */
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,47}");
+
+    private static final Pattern ROLE_REFUSAL = Pattern.compile("user \\S+ has the role \\w+, which may not ");
 
     private static final int PASSWORD_BYTES = 32;
 
@@ -110,6 +116,17 @@ public final class Users {
                 reply.toBuilder().setPassword(password).build();
             default -> reply;
         };
+    }
+
+    /** {@code action} completes "may not". */
+    public static String describeRoleRefusal(String name, UserRole role, String action) {
+        return "user " + name + " has the role "
+                + role.name().replace("USER_ROLE_", "").toLowerCase(Locale.ROOT) + ", which may not " + action;
+    }
+
+    /** Returns whether {@code reason} is from {@link #describeRoleRefusal}, so that no repetition can succeed. */
+    public static boolean isRoleRefusal(String reason) {
+        return ROLE_REFUSAL.matcher(reason).find();
     }
 
     public static boolean changesUsers(Command command) {

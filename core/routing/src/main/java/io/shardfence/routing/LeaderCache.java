@@ -3,6 +3,7 @@ package io.shardfence.routing;
 import io.shardfence.protocol.Topologies;
 import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
 import java.util.List;
+import java.util.Set;
 
 /** The presumed leader of each shard. */
 final class LeaderCache {
@@ -49,6 +50,18 @@ final class LeaderCache {
         if (leaders.get(shard) == node && topology.hasShard(shard)) {
             leaders.put(shard, getNextReplica(shard, node));
         }
+    }
+
+    /**
+     * Records that {@code node} does not know the client's password, and returns whether another replica may. {@code refusingNodes}
+     * collects such nodes for one request.
+     */
+    boolean onLoginRefusal(int shard, int node, Set<Integer> refusingNodes) {
+        refusingNodes.add(node);
+        onRefusal(shard, node, NO_NODE);
+        return topology.hasShard(shard)
+                && topology.getTopology().getShards(shard).getReplicasList().stream()
+                        .anyMatch(replica -> !refusingNodes.contains(replica) && !health.isSuspected(replica));
     }
 
     void clearLeaders() {

@@ -13,6 +13,7 @@ import io.shardfence.protocol.wire.Transaction;
 import io.shardfence.protocol.wire.TransactionResult;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +64,10 @@ final class PendingOperation {
 
     /** The window in whose queue the operation waits. */
     SendWindows.@Nullable Window queuedWindow;
+
+    /** The nodes that have refused the client's password, or null before the first. */
+    @Nullable
+    Set<Integer> refusingNodes;
 
     SetChains.@Nullable Chain chain;
     long firstMapVersion;

@@ -5,9 +5,11 @@ import io.shardfence.client.DataResult;
 import io.shardfence.client.DataResult.Status;
 import io.shardfence.protocol.Disputes;
 import io.shardfence.protocol.Restores;
+import io.shardfence.protocol.Users;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.wire.Result;
 import io.shardfence.protocol.wire.ResultCode;
+import java.util.TreeSet;
 
 /** Learns from a server's refusal of an attempt, and decides whether and when its operation is retried. */
 final class RefusalHandler {
@@ -98,7 +100,9 @@ final class RefusalHandler {
                 operations.failOperation(operation, Status.UNAVAILABLE, Restores.describeRefusal(restoreToken));
             case RESULT_CODE_INVALID -> {
                 String cause = getCause(result, "refused the request as invalid");
-                if (operation.mayBeApplied() && !result.getReason().isEmpty()) {
+                if (mayLogInElsewhere(peer, operation, result)) {
+                    operations.retryOperation(operation, cause, 0, nowMs);
+                } else if (operation.mayBeApplied() && !result.getReason().isEmpty()) {
                     // The refusals of the attempts that timed out may still arrive.
                     operations.retryOperation(operation, cause, PeerHealth.MIN_SILENCE_TIMEOUT_MS, nowMs);
                 } else {
@@ -110,6 +114,16 @@ final class RefusalHandler {
                 failUnlessSuperseded(operation, FORGOTTEN_CAUSE, nowMs);
             }
         }
+    }
+
+    private boolean mayLogInElsewhere(int peer, PendingOperation operation, Result result) {
+        if (!result.getReason().equals(Users.UNKNOWN_PASSWORD_REASON)) {
+            return false;
+        }
+        if (operation.refusingNodes == null) {
+            operation.refusingNodes = new TreeSet<>();
+        }
+        return leaders.onLoginRefusal(operation.shard, peer, operation.refusingNodes);
     }
 
     private void onUnavailable(PendingOperation operation, Result result, long nowMs) {

@@ -3,6 +3,7 @@ package io.shardfence.routing;
 import io.shardfence.protocol.Disputes;
 import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.RowChecksums;
+import io.shardfence.protocol.Users;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.Scheduler.Cancellable;
@@ -13,6 +14,8 @@ import io.shardfence.protocol.wire.ShardQueryReply;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /** Sends read-only queries to shards, with retries. All attempts of a query share its request id. */
@@ -90,6 +93,7 @@ final class ShardQueries {
         private final ShardQuery.Builder query;
         private final Consumer<QueryResult> callback;
         private final Cancellable deadlineTimer;
+        private final Set<Integer> refusingNodes = new TreeSet<>();
         private Cancellable attemptTimer = () -> {};
         /** The node whose reply is due, or NO_NODE during a backoff. */
         private int node;
@@ -140,12 +144,7 @@ final class ShardQueries {
                 case RESULT_CODE_RESTORE_FENCE -> failCall(reply.getCode(), Restores.describeRefusal(restoreToken));
                 case RESULT_CODE_REPLICAS_DIFFER ->
                     failCall(ResultCode.RESULT_CODE_UNAVAILABLE, Disputes.describeRefusal(reply.getCode()));
-                case RESULT_CODE_INVALID ->
-                    failCall(
-                            reply.getCode(),
-                            reply.getRefusal().isEmpty()
-                                    ? "refused the query as invalid"
-                                    : "refused the query: " + reply.getRefusal());
+                case RESULT_CODE_INVALID -> onInvalid(peer, reply.getRefusal());
                 case RESULT_CODE_SNAPSHOT_EXPIRED -> failCall(reply.getCode(), "no longer has the open snapshot");
                 default -> {
                     if (peer == node) {
@@ -153,6 +152,18 @@ final class ShardQueries {
                         scheduleRetry();
                     }
                 }
+            }
+        }
+
+        private void onInvalid(int peer, String refusal) {
+            if (fixedNode != LeaderCache.NO_NODE
+                    || !refusal.equals(Users.UNKNOWN_PASSWORD_REASON)
+                    || !leaders.onLoginRefusal(query.getShard(), peer, refusingNodes)) {
+                failCall(
+                        ResultCode.RESULT_CODE_INVALID,
+                        refusal.isEmpty() ? "refused the query as invalid" : "refused the query: " + refusal);
+            } else if (peer == node) {
+                scheduleRetry();
             }
         }
 

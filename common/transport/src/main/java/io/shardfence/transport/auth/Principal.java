@@ -2,9 +2,9 @@ package io.shardfence.transport.auth;
 
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
+import io.shardfence.protocol.Users;
 import io.shardfence.protocol.wire.User;
 import io.shardfence.protocol.wire.UserRole;
-import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -44,9 +44,7 @@ public final class Principal {
     public String describeRefusal(Permission permission) {
         return isRevoked
                 ? "this credential of user " + name + " is no longer valid"
-                : "user " + name + " has the role "
-                        + role.name().replace("USER_ROLE_", "").toLowerCase(Locale.ROOT) + ", which may not "
-                        + permission.description;
+                : Users.describeRoleRefusal(name, role, permission.description);
     }
 
     /** Makes a revocation close {@code channel}, unless another principal has attached it since. Call it on the channel's event loop. */
