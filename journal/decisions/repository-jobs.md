@@ -28,7 +28,7 @@ Backup queries no longer pass the server's read scheduler, where each counted as
 `job.pml` has a race for each of six rules, and 353,758 states without one.
 
 Beginning the cut again has a price, which the simulator found at seed 92: with a new leader every 3 s and one server that was alive but silent, the probes took 5 s and no backup ever got past them.
-A probe now gives up on a server after one unanswered call of 1.5 s. Leaderships that are shorter than the steps before the cut still starve a backup.
+A probe now gives up on a server after one unanswered call of 1.5 s. Leaderships that are shorter than the steps before the cut still starved a backup, until [those steps were logged](job-progress.md).
 
 ## No child process
 

@@ -260,7 +260,7 @@ class RepositoryBackupTest {
         blockUploads();
 
         assertThat(runOnRepository(75, "backup", "--full", "--timeout", "5s").toString())
-                .contains("no replica could upload", "server-1");
+                .contains("no server could work on the repository", "server-1");
 
         unblockUploads();
         assertThat(runOnRepository(0, "backup", "list").findValuesAsText("backup"))

@@ -36,6 +36,7 @@ final class MemorySource {
     private final List<Row> rows;
     private final long tableByteCount;
     private double failureChance;
+    private long extraDelayMs;
     private boolean answersProbes = true;
 
     /** Creates rows whose keys begin with {@code keyPrefix}. A third of them have one tag, and so one position. */
@@ -81,6 +82,11 @@ final class MemorySource {
         answersProbes = false;
     }
 
+    /** Makes every later read of the rows take {@code delayMs} longer. */
+    void delayReads(long delayMs) {
+        extraDelayMs = delayMs;
+    }
+
     void endFaults() {
         failureChance = 0;
     }
@@ -112,7 +118,7 @@ final class MemorySource {
             process.schedule(
                     Draws.drawChance(random, failureChance / 10)
                             ? HANG_MS
-                            : Draws.drawLogUniform(random, 1, MAX_DELAY_MS),
+                            : extraDelayMs + Draws.drawLogUniform(random, 1, MAX_DELAY_MS),
                     () -> {
                         try {
                             task.runTask(MemorySource.this::readRows);

@@ -21,6 +21,7 @@ import io.shardfence.simulator.workload.OverloadWorkload;
 import io.shardfence.simulator.workload.RepositoryJobWorkload;
 import io.shardfence.simulator.workload.SnapshotWindowWorkload;
 import io.shardfence.simulator.workload.SplitWorkload;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,12 @@ public final class SeededRun {
 
     /** One seed of this many restores a backup or imports rows, instead of running the ordinary workload. */
     private static final int RESTORE_SEED_INTERVAL = 29;
+
+    /** Without a race, one seed of this many runs a {@link LongJobRun} instead of the ordinary workload. */
+    private static final int LONG_JOB_SEED_INTERVAL = 97;
+
+    /** Tests expect the workloads and faults of the lower seeds. */
+    private static final int MIN_LONG_JOB_SEED = 10_000;
 
     /** In one seed of this many, the load reaches the limits of the queues. */
     private static final int OVERLOAD_SEED_INTERVAL = 32;
@@ -66,6 +73,7 @@ public final class SeededRun {
     private final @Nullable SplitWorkload splits;
     private final boolean opensSnapshotWindows;
     private final boolean usesRouterThreads;
+    private final boolean runsLongJob;
     private boolean runsRepositoryJobs;
     private boolean killsImportCommand;
 
@@ -82,6 +90,10 @@ public final class SeededRun {
                 ? new SplitWorkload(shape.chunkCount(), maxChunkCount)
                 : null;
         runsRepositoryJobs = seed % REPOSITORY_JOB_SEED_INTERVAL == 2 && rules.equals(RuleSet.PRODUCTION);
+        runsLongJob = seed >= MIN_LONG_JOB_SEED
+                && (seed + 1) % LONG_JOB_SEED_INTERVAL == 0
+                && !isRestoreSeed(seed)
+                && rules.equals(RuleSet.PRODUCTION);
         usesRouterThreads = seed % ROUTER_THREAD_SEED_INTERVAL == 3
                 && (rules.equals(RuleSet.PRODUCTION) || rules.needsRouterThreads());
         opensSnapshotWindows = seed % SNAPSHOT_WINDOW_SEED_INTERVAL == 1 && rules.equals(RuleSet.PRODUCTION);
@@ -137,7 +149,18 @@ public final class SeededRun {
         if (seed % SLOW_STORE_SEED_INTERVAL == 0) {
             cluster.getAllNodes().forEach(node -> node.setStoreWriteCostUs(Draws.drawLogUniform(random, 20, 1_000)));
         }
-        NetworkFaults networkFaults = new NetworkFaults(cluster, drawLinkProfile());
+        LinkProfile links = drawLinkProfile();
+        NetworkFaults networkFaults = new NetworkFaults(cluster, links);
+        if (runsLongJob) {
+            simulation.startCluster();
+            new LongJobRun(
+                            simulation,
+                            Draws.pickOne(random, List.of(LongJobRun.Scenario.values())),
+                            links.lossProbability() == 0)
+                    .run();
+            simulation.checkHistory();
+            return;
+        }
         int timeScale = Draws.drawChance(random, 0.03) ? SLOW_TIME_SCALE : 1;
         TriggerDetector triggers = new TriggerDetector(cluster);
         if (splits != null) {

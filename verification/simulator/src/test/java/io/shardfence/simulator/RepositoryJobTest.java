@@ -16,6 +16,7 @@ import io.shardfence.protocol.wire.BackupQuery;
 import io.shardfence.protocol.wire.BackupScheduleState;
 import io.shardfence.protocol.wire.BackupSpec;
 import io.shardfence.protocol.wire.BeginRepositoryJobCommand;
+import io.shardfence.protocol.wire.CheckLayers;
 import io.shardfence.protocol.wire.CoordinatorAction;
 import io.shardfence.protocol.wire.CutAction;
 import io.shardfence.protocol.wire.Job;
@@ -41,8 +42,10 @@ import io.shardfence.simulator.workload.MemoryRepository;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -67,6 +70,7 @@ class RepositoryJobTest {
     private final MemoryRepository repository = new MemoryRepository(cluster, simulation.getRecorder());
     private final ClusterClient client = cluster.startClient().client();
     private final List<JobCalls> sentMessages = new ArrayList<>();
+    private final Map<Integer, Integer> firstReadersByShare = new TreeMap<>();
     private Predicate<JobCall> dropsCall = call -> false;
 
     @BeforeEach
@@ -81,6 +85,10 @@ class RepositoryJobTest {
         });
         cluster.getNetwork().addFilter((sender, receiver, lane, message) -> {
             sentMessages.add(message.getJob().getCalls());
+            message.getJob().getCalls().getCallsList().stream()
+                    .map(call -> call.getTask().getCheckLayers())
+                    .filter(CheckLayers::getReadsRows)
+                    .forEach(share -> firstReadersByShare.putIfAbsent(share.getIndex(), receiver));
             return message.getJob().getCalls().getCallsList().stream().noneMatch(dropsCall);
         });
         simulation.startCluster();
@@ -253,14 +261,6 @@ class RepositoryJobTest {
             submitBackup(job);
             awaitEnd(job);
         }
-        Set<Integer> readingServers = new TreeSet<>();
-        cluster.getNetwork().addFilter((sender, receiver, lane, message) -> {
-            if (message.getJob().getCalls().getCallsList().stream()
-                    .anyMatch(call -> call.getTask().getCheckLayers().getReadsRows())) {
-                readingServers.add(receiver);
-            }
-            return true;
-        });
         dropsCall = call -> call.getTask().getCheckLayers().getIndex() == 1;
         submitJob(
                 JOB,
@@ -274,7 +274,7 @@ class RepositoryJobTest {
         dropsCall = call -> false;
 
         assertThat(awaitEnd(JOB).getResult().getPrune().getDeletedList()).hasSize(1);
-        assertThat(readingServers).hasSize(SERVER_COUNT);
+        assertThat(Set.copyOf(firstReadersByShare.values())).hasSize(SERVER_COUNT);
     }
 
     @Test

@@ -8,9 +8,12 @@ import io.shardfence.protocol.Repositories;
 import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.env.VersionRange;
+import io.shardfence.protocol.wire.AuditRecord;
 import io.shardfence.protocol.wire.BackupEvent;
 import io.shardfence.protocol.wire.BackupSpec;
 import io.shardfence.protocol.wire.BackupState;
+import io.shardfence.protocol.wire.CutAttempts;
+import io.shardfence.protocol.wire.DriverRecord;
 import io.shardfence.protocol.wire.Hold;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.PrepareBackup;
@@ -18,32 +21,42 @@ import io.shardfence.protocol.wire.PreparedBackup;
 import io.shardfence.protocol.wire.RepositoryTask;
 import io.shardfence.protocol.wire.StopCommand;
 import io.shardfence.protocol.wire.TakeCut;
-import io.shardfence.protocol.wire.TaskResult;
 import io.shardfence.protocol.wire.Topology;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
-/** A backup's first stage, from the probes to the confirmed cut. A new leader repeats all of it, under a new backup id. */
+/**
+ * A backup's first stage, from the probes to the confirmed cut. Each finished step leaves a record, so a new leader repeats only an attempt
+ * at the cut that was interrupted, with its hold.
+ */
 final class BackupCutter {
     /** Between attempts, writes run for this many times as long as they may have paused. */
     private static final int DELAY_PER_PAUSE = 4;
 
+    private static final String REQUEST_RECORD = "prepare-request";
+    private static final String PREPARED_RECORD = "prepared";
+    /** Its number is that of the first shard which may not have accepted the backup's row version. */
+    private static final String ROW_VERSION_RECORD = "row-version";
+    /** It begins with the first attempt. */
+    private static final String ATTEMPTS_RECORD = "cut-attempts";
+
     private final BackupDriver driver;
     private final RunningJob job;
     private final LeaderContext context;
+    private final DriverRecords records;
     private final BackupSpec spec;
     private final BackupState.Builder state;
     private final CutPause pause;
     private PreparedBackup prepared = PreparedBackup.getDefaultInstance();
-    private int acknowledgedShardCount;
-    private int attemptCount;
-    private long firstAttemptMs;
     private long holdStartMs;
 
     BackupCutter(BackupDriver driver, BackupState previous) {
         this.driver = driver;
         job = driver.job;
         context = driver.context;
+        records = driver.records;
         spec = job.getRecord().getCommand().getBackup();
         pause = new CutPause(spec, context.state().backups.getNextCutPauseMs());
         state = BackupState.newBuilder()
@@ -52,9 +65,16 @@ final class BackupCutter {
                 .setLacksBaseFile(previous.getLacksBaseFile());
     }
 
+    /** Returns whether the backup id of the logged state is of this stage, and not that of a lost cut or of an earlier leader's attempt. */
+    static boolean isPrepared(DriverRecords records) {
+        return records.findRecord(PREPARED_RECORD).isPresent();
+    }
+
     void start() {
         if (context.state().restores.isUnfinished()) {
             driver.failJob(Outcomes.createRejected(Restores.UNFINISHED_REASON));
+        } else if (records.findRecord(REQUEST_RECORD).isPresent()) {
+            prepareBackup();
         } else {
             driver.waitUntil(
                     "a live server",
@@ -75,44 +95,105 @@ final class BackupCutter {
                     id, abandons ? BackupEvent.BACKUP_EVENT_ABANDON : BackupEvent.BACKUP_EVENT_COMMIT, isLogged -> {
                         if (isLogged == abandons) {
                             prepare.addAbandonedIds(id);
-                            state.addAbandonedIds(id);
                         } else {
                             prepare.addCommittedIds(id);
                         }
                     });
         }
-        driver.continueWith(() -> CheckedTasks.runTask(
-                driver,
-                RepositoryTask.newBuilder()
-                        .setPrepareBackup(prepare.setTimeUs(context.clock().getMajorityTimeUs()))
-                        .build(),
-                this::beginBackup));
+        driver.continueWith(() -> {
+            records.removeStageRecords();
+            records.putRecord(records.editRecord(REQUEST_RECORD)
+                    .setPrepareBackup(prepare.setTimeUs(context.clock().getMajorityTimeUs())));
+            job.logRecords();
+            driver.continueWith(this::prepareBackup);
+        });
         job.requestAdvance();
     }
 
+    private void prepareBackup() {
+        PrepareBackup request = records.findRecord(REQUEST_RECORD).orElseThrow().getPrepareBackup();
+        state.addAllAbandonedIds(request.getAbandonedIdsList());
+        records.findRecord(PREPARED_RECORD)
+                .ifPresentOrElse(
+                        record -> beginBackup(record.getPreparedBackup()),
+                        () -> CheckedTasks.runTask(
+                                driver,
+                                RepositoryTask.newBuilder()
+                                        .setPrepareBackup(request)
+                                        .build(),
+                                result -> beginBackup(result.getPrepared())));
+    }
+
     /** Raises the row version, so that the writes after the cut are told from those before it. */
-    private void beginBackup(TaskResult result) {
-        prepared = result.getPrepared();
+    private void beginBackup(PreparedBackup result) {
+        prepared = result;
         state.setBackupId(prepared.getBackupId());
-        job.logStep(StagedDriver.createStep(BackupDriver.createState(BackupDriver.CUTTING, state)));
-        long[] beginTimeUs = {0};
-        driver.logEvent(
-                state.getBackupId(),
-                BackupEvent.BACKUP_EVENT_BEGIN,
-                isLogged -> beginTimeUs[0] = context.state().getTimeUs());
-        driver.continueWith(() -> driver.waitUntil(
-                "every shard to accept the backup's row version", () -> hasEveryShardAccepted(beginTimeUs[0]), () -> {
-                    firstAttemptMs = context.getNowMs();
-                    placeHold();
-                }));
+        if (isPrepared(records) && hasBegun(state.getBackupId())) {
+            awaitRowVersion();
+            return;
+        }
+        records.putRecord(records.editRecord(PREPARED_RECORD).setPreparedBackup(prepared));
+        job.logStepAndRecords(StagedDriver.createStep(BackupDriver.createState(BackupDriver.CUTTING, state)));
+        driver.logEvent(state.getBackupId(), BackupEvent.BACKUP_EVENT_BEGIN, isLogged -> {});
+        driver.continueWith(this::awaitRowVersion);
+    }
+
+    private void awaitRowVersion() {
+        long beginTimeUs =
+                Objects.requireNonNull(findBeginRecord(state.getBackupId())).getTimeUs();
+        driver.waitUntil(
+                "every shard to accept the backup's row version", () -> hasEveryShardAccepted(beginTimeUs), () -> {
+                    pause.restoreFailures(editAttempts().build());
+                    job.setWaitReason("the next attempt at the cut");
+                    scheduleAttempt();
+                });
     }
 
     private boolean hasEveryShardAccepted(long timeUs) {
         int shardCount = context.state().getTopology().getShardsCount();
-        while (acknowledgedShardCount < shardCount && context.hasAcceptedDirective(acknowledgedShardCount, timeUs)) {
-            acknowledgedShardCount++;
+        DriverRecord.Builder record = records.editRecord(ROW_VERSION_RECORD);
+        int shard = (int) record.getNumber();
+        while (shard < shardCount && context.hasAcceptedDirective(shard, timeUs)) {
+            shard++;
         }
-        return acknowledgedShardCount == shardCount;
+        records.putRecord(record.setNumber(shard));
+        return shard >= shardCount;
+    }
+
+    private void scheduleAttempt() {
+        driver.getScope()
+                .scheduleAction(
+                        Math.max(0, editAttempts().getNextAttemptMs() - records.getClockMs()), this::beginAttempt);
+    }
+
+    /**
+     * Logs the attempt before it is sent. A replica ignores a number that it has pinned, and keeps the cut with the highest one, so no
+     * leader may reuse a number. Writes get their delay also if this leader does not see the attempt end.
+     */
+    private void beginAttempt() {
+        CutAttempts.Builder attempts = editAttempts();
+        long delayMs = DELAY_PER_PAUSE * (long) pause.getPauseMs();
+        saveAttempts(attempts.setAttemptCount(attempts.getAttemptCount() + 1)
+                .setNextAttemptMs(records.getClockMs() + pause.getPauseMs() + delayMs)
+                // The delay after an interrupted attempt is no wait for a shard.
+                .setUnfinishedStartMs(
+                        attempts.hasUnfinishedStartMs()
+                                ? attempts.getUnfinishedStartMs() + delayMs
+                                : records.getClockMs()));
+        job.logRecords();
+        if (findHold().isPresent()) {
+            driver.continueWith(this::attemptCut);
+        } else {
+            placeHold();
+        }
+    }
+
+    private CutAttempts.Builder editAttempts() {
+        return records.startRecord(ATTEMPTS_RECORD).getCutAttempts().toBuilder();
+    }
+
+    private void saveAttempts(CutAttempts.Builder attempts) {
+        records.putRecord(records.editRecord(ATTEMPTS_RECORD).setCutAttempts(attempts));
     }
 
     /** The hold only makes it likely that the cuts claim each chunk once, which the assembly checks. */
@@ -135,13 +216,15 @@ final class BackupCutter {
     }
 
     private void attemptCut() {
+        CutAttempts.Builder attempts = editAttempts();
         TakeCut request = TakeCut.newBuilder()
                 .setBackupId(state.getBackupId())
-                .setAttempt(++attemptCount)
+                .setAttempt(attempts.getAttemptCount())
                 .setMaxPauseMs(pause.getPauseMs())
                 .build();
         job.setWaitReason("every shard to take its cut");
-        new CutRounds(driver.getScope(), request, prepared.getPredecessorCuts(), job.getTimeoutMs(), this::onAttemptEnd)
+        long remainingMs = attempts.getUnfinishedStartMs() + job.getTimeoutMs() - records.getClockMs();
+        new CutRounds(driver.getScope(), request, prepared.getPredecessorCuts(), remainingMs, this::onAttemptEnd)
                 .start();
     }
 
@@ -158,17 +241,21 @@ final class BackupCutter {
     private void repeatAttempt(CutRounds.Result result) {
         boolean isHeld = findHold().isPresent();
         int failedPauseMs = pause.getPauseMs();
-        if (!result.oneInstant() && pause.recordFailure(result.durationMs())) {
-            job.logStep(StagedDriver.createStep(
+        boolean raisesPause = !result.oneInstant() && pause.recordFailure(result.durationMs());
+        CutAttempts.Builder attempts = editAttempts()
+                .clearUnfinishedStartMs()
+                .setNextAttemptMs(records.getClockMs() + DELAY_PER_PAUSE * (long) failedPauseMs);
+        pause.saveFailures(attempts);
+        saveAttempts(attempts);
+        if (raisesPause) {
+            job.logStepAndRecords(StagedDriver.createStep(
                     BackupDriver.createState(BackupDriver.CUTTING, state.setNextPauseMs(pause.getPauseMs()))));
         }
-        if (context.getNowMs() - firstAttemptMs < job.getTimeoutMs() || (isHeld && pause.requiresMoreAttempts())) {
+        if (records.getElapsedMs(ATTEMPTS_RECORD) < job.getTimeoutMs() || (isHeld && pause.requiresMoreAttempts())) {
             context.hitProbe(CoordinatorProbe.BACKUP_CUT_REPEATED);
-            driver.getScope()
-                    .scheduleAction(
-                            DELAY_PER_PAUSE * (long) failedPauseMs, isHeld ? this::attemptCut : this::placeHold);
+            scheduleAttempt();
         } else if (isHeld) {
-            driver.failJob(Outcomes.createRetryable("in all " + attemptCount
+            driver.failJob(Outcomes.createRetryable("in all " + attempts.getAttemptCount()
                     + " attempts, a write followed the cut of its shard before that was confirmed, and the last took "
                     + result.durationMs() + "ms; "
                     + (failedPauseMs < Limits.MAX_CUT_PAUSE_MS
@@ -184,8 +271,9 @@ final class BackupCutter {
     private void logCut(CutRounds.Result result) {
         job.releaseHold();
         if (pause.getPauseMs() > spec.getMaxPauseMs()) {
-            job.addNotice("the cut needed a pause of up to " + pause.getPauseMs() + "ms, and attempt " + attemptCount
-                    + " succeeded in " + result.durationMs() + "ms; --max-pause sets a fixed limit");
+            job.addNotice("the cut needed a pause of up to " + pause.getPauseMs() + "ms, and attempt "
+                    + editAttempts().getAttemptCount() + " succeeded in " + result.durationMs()
+                    + "ms; --max-pause sets a fixed limit");
         }
         state.setNextPauseMs(pause.computeNextPauseMs(result.durationMs()));
         if (prepared.getBaseRowVersion() > 0 && !result.continuesPredecessor()) {
@@ -226,7 +314,10 @@ final class BackupCutter {
     }
 
     private boolean hasBegun(String backupId) {
-        return context.state().commands.findRecord(Repositories.getEventId(backupId, BackupEvent.BACKUP_EVENT_BEGIN))
-                != null;
+        return findBeginRecord(backupId) != null;
+    }
+
+    private @Nullable AuditRecord findBeginRecord(String backupId) {
+        return context.state().commands.findRecord(Repositories.getEventId(backupId, BackupEvent.BACKUP_EVENT_BEGIN));
     }
 }

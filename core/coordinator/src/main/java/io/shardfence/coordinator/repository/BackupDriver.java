@@ -6,14 +6,17 @@ import io.shardfence.coordinator.state.CommandActions;
 import io.shardfence.coordinator.state.CoordinatorProbe;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.Repositories;
 import io.shardfence.protocol.wire.BackupEvent;
 import io.shardfence.protocol.wire.BackupState;
+import io.shardfence.protocol.wire.ClaimBackup;
 import io.shardfence.protocol.wire.CollectParts;
 import io.shardfence.protocol.wire.CoordinatorAction;
 import io.shardfence.protocol.wire.CutAction;
 import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.JobStep;
+import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.RecordBackupCommand;
 import io.shardfence.protocol.wire.RepositoryJobRecord;
@@ -31,6 +34,7 @@ final class BackupDriver extends StagedDriver {
     static final String UPLOADING = "uploading";
     static final String PUBLISHING = "publishing";
 
+    private static final String CLAIM_RECORD = "claimed";
     private static final int MAX_CUT_COUNT = 3;
     /** A replica keeps four cuts, and a backup to files needs one. */
     private static final int MAX_CONCURRENT_COUNT = 3;
@@ -49,10 +53,11 @@ final class BackupDriver extends StagedDriver {
         switch (state.getStage()) {
             case UPLOADING -> {
                 context.hitProbe(CoordinatorProbe.BACKUP_UPLOADING);
-                new BackupUploads(this, backup, () -> collectParts(backup)).start();
+                claimBackup(backup, () -> new BackupUploads(this, backup, () -> collectParts(backup)).start());
             }
             case PUBLISHING -> publishBackup(backup);
-            default -> releaseCuts(backup.getBackupId(), () -> cutWhenFirst(backup));
+            default ->
+                releaseCuts(BackupCutter.isPrepared(records) ? "" : backup.getBackupId(), () -> cutWhenFirst(backup));
         }
     }
 
@@ -141,6 +146,37 @@ final class BackupDriver extends StagedDriver {
         return record.getCommand().getRepository().getRepositoryId();
     }
 
+    /**
+     * A leader continues the backup id that it finds in the log. If a rollback has lost the later entries, the repository may have uploads
+     * of another cut under that id, which those of this cut would continue. See journal/decisions/job-progress.md.
+     */
+    private void claimBackup(BackupState backup, Runnable onClaimed) {
+        if (!job.logsRecords() || records.findRecord(CLAIM_RECORD).isPresent()) {
+            onClaimed.run();
+            return;
+        }
+        // The stop id is random, and no two leaders share one.
+        ClaimBackup.Builder claim = ClaimBackup.newBuilder()
+                .setBackupId(backup.getBackupId())
+                .setCutId(Positions.hashWholeKey(
+                        ByteString.copyFromUtf8(backup.getStopId()).concat(backup.getCutIndexes())));
+        runTask(
+                RepositoryTask.newBuilder().setClaimBackup(claim),
+                claimed -> {
+                    records.startRecord(CLAIM_RECORD);
+                    onClaimed.run();
+                },
+                failure -> takeNewCutOrFail(backup, failure));
+    }
+
+    private void takeNewCutOrFail(BackupState backup, Outcome failure) {
+        if (failure.getStatus() == OutcomeStatus.OUTCOME_STATUS_ID_CONFLICT) {
+            takeNewCut(backup, failure.getReason());
+        } else {
+            failJob(failure);
+        }
+    }
+
     private void collectParts(BackupState backup) {
         CollectParts.Builder request = CollectParts.newBuilder()
                 .setBackupId(backup.getBackupId())
@@ -175,13 +211,7 @@ final class BackupDriver extends StagedDriver {
                             createState(PUBLISHING, backup.toBuilder().clearCutIndexes());
                     endStage(JobStep.newBuilder().setState(state).setCommits(true));
                 },
-                failure -> {
-                    if (failure.getStatus() == OutcomeStatus.OUTCOME_STATUS_ID_CONFLICT) {
-                        takeNewCut(backup, failure.getReason());
-                    } else {
-                        failJob(failure);
-                    }
-                });
+                failure -> takeNewCutOrFail(backup, failure));
     }
 
     /** COMMIT outlasts the job, so that no later job deletes the files while a slow task may still write the manifest. */

@@ -15,12 +15,12 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 
-/** Has one replica of each shard upload its cut, and keeps the cut pinned on all until that is logged. */
+/** Has one replica of each shard upload its cut, and releases the cut once that is logged. */
 final class BackupUploads {
     /** Ends uploads that hang without an error. One upload may wait that long for the others on its server. */
     private static final long STALL_TIMEOUT_MS = 600_000;
-    /** A replica on a nearly full disk unpins after 30 s. */
-    private static final long RETAIN_INTERVAL_MS = 10_000;
+
+    private static final long STALL_CHECK_INTERVAL_MS = 250;
 
     private final BackupDriver driver;
     private final BackupState state;
@@ -42,26 +42,24 @@ final class BackupUploads {
     }
 
     void start() {
-        items.startItems(shard -> queue.addShard(shard, listUploaders(shard)), queue::startIdleServers);
-        scope.scheduleAction(RETAIN_INTERVAL_MS, this::retainCuts);
-    }
-
-    private void retainCuts() {
         BitSet finished = driver.job.getFinishedItems();
-        int remainingCount = cutIndexes.limit() - finished.cardinality();
-        if (remainingCount > 0 && items.getIdleMs() >= STALL_TIMEOUT_MS) {
-            driver.failJob(Outcomes.createRetryable("the uploads of " + remainingCount + " shards made no progress for "
-                    + STALL_TIMEOUT_MS / 60_000 + " minutes"));
-            return;
-        }
         scope.forEachIndex(
                 cutIndexes.limit(),
-                shard -> {
-                    if (!finished.get(shard)) {
-                        scope.notifyReplicas(state.getBackupId(), shard, CutAction.CUT_ACTION_RETAIN);
-                    }
-                },
-                () -> scope.scheduleAction(RETAIN_INTERVAL_MS, this::retainCuts));
+                shard -> RemoteWork.findServer(driver.records, WorkItems.getRecordId(shard))
+                        .filter(server -> !finished.get(shard))
+                        .ifPresent(server -> queue.continueShard(shard, server)),
+                () -> items.startItems(shard -> queue.addShard(shard, listUploaders(shard)), queue::startIdleServers));
+        scope.scheduleAction(STALL_CHECK_INTERVAL_MS, this::failIfStalled);
+    }
+
+    private void failIfStalled() {
+        int remainingCount = cutIndexes.limit() - driver.job.getFinishedItems().cardinality();
+        if (remainingCount > 0 && items.measureIdleMs() >= STALL_TIMEOUT_MS) {
+            driver.failJob(Outcomes.createRetryable("the uploads of " + remainingCount + " shards made no progress for "
+                    + STALL_TIMEOUT_MS / 60_000 + " minutes"));
+        } else {
+            scope.scheduleAction(STALL_CHECK_INTERVAL_MS, this::failIfStalled);
+        }
     }
 
     /** Returns the replicas that are alive and can open the repository, leader first, or else all. */
@@ -77,7 +75,12 @@ final class BackupUploads {
                         .thenComparing(server -> !driver.hasAccess(server)))
                 .toList();
         RemoteWork.startWork(
-                scope, servers, driver.job.getTimeoutMs(), () -> createCall(shard), new RemoteWork.Listener() {
+                scope,
+                WorkItems.getRecordId(shard),
+                servers,
+                driver.job.getTimeoutMs(),
+                () -> createCall(shard),
+                new RemoteWork.Listener() {
                     private long byteCount;
 
                     @Override

@@ -102,8 +102,12 @@ final class CallScope {
         continueLoop(0, count, action, onEnd);
     }
 
+    /** The tasks run on, and keep their results, until {@link #cancelTasks}. */
     void close() {
         closed = true;
+    }
+
+    void cancelTasks() {
         serversByTask.forEach(this::cancelTask);
         serversByTask.clear();
     }

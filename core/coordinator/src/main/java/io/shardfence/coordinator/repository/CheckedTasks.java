@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 
 /**
  * Runs a task that depends on the files of whole layers. The task names the check that it requires, the servers share that check, and the
- * task runs again with their findings. Nothing is logged: a new leader sends the same tasks, and verification records keep what was read.
+ * task runs again with their findings. No finding is logged: a new leader sends the same tasks, and the servers still have their results.
  */
 final class CheckedTasks {
     private CheckedTasks() {}

@@ -2,6 +2,7 @@ package io.shardfence.coordinator.repository;
 
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.wire.BackupSpec;
+import io.shardfence.protocol.wire.CutAttempts;
 
 /**
  * Selects the pause of each attempt at a cut. The pause is a timeout: an attempt that is faster ends it earlier. So a pause that is too
@@ -44,6 +45,15 @@ final class CutPause {
         failureCount = 0;
         minDurationMs = Long.MAX_VALUE;
         return true;
+    }
+
+    void restoreFailures(CutAttempts attempts) {
+        failureCount = attempts.getFailureCount();
+        minDurationMs = failureCount == 0 ? Long.MAX_VALUE : attempts.getMinDurationMs();
+    }
+
+    void saveFailures(CutAttempts.Builder attempts) {
+        attempts.setFailureCount(failureCount).setMinDurationMs(minDurationMs);
     }
 
     /** Returns whether the job has yet to try the longest pause often enough. */

@@ -84,7 +84,7 @@ final class CutRounds {
         }
     }
 
-    /** {@code predecessorCuts} is as in {@code PreparedBackup}. A shard that does not answer within {@code timeoutMs} fails the attempt. */
+    /** {@code predecessorCuts} is as in {@code PreparedBackup}. A shard that does not answer within {@code timeoutMs} fails the attempt. That is negative if earlier leaders have used it up. */
     CutRounds(CallScope scope, TakeCut request, ByteString predecessorCuts, long timeoutMs, Consumer<Result> callback) {
         this.scope = scope;
         this.request = request;
@@ -186,6 +186,11 @@ final class CutRounds {
         if (finished) {
             return;
         }
+        // A leadership can be shorter than the timeout of a call.
+        if (!callsByShard.isEmpty() && scope.getContext().getNowMs() >= deadlineMs + getCallTimeoutMs()) {
+            failAttempt(callsByShard.firstIntKey());
+            return;
+        }
         for (LeaderCall call : callsByShard.values()) {
             int leader = scope.getContext().reports().getLeaderNode(call.shard);
             if (leader != 0 && leader != call.reportedLeader) {
@@ -203,7 +208,7 @@ final class CutRounds {
             return;
         }
         int server = namedLeader != 0 ? namedLeader : selectReplica(call, retryCount);
-        scope.sendCall(server, call.call, LEADER_TIMEOUT_MS + request.getMaxPauseMs(), reply -> {
+        scope.sendCall(server, call.call, getCallTimeoutMs(), reply -> {
             ResultCode code = reply == null ? ResultCode.RESULT_CODE_UNAVAILABLE : reply.getCode();
             if (reply != null && code == ResultCode.RESULT_CODE_OK && callsByShard.remove(shard, call)) {
                 disputesByShard.remove(shard);
@@ -219,7 +224,7 @@ final class CutRounds {
             if (code == ResultCode.RESULT_CODE_RESTORE_FENCE) {
                 finishAttempt(Outcomes.createRejected(Restores.UNFINISHED_REASON));
             } else if (scope.getContext().getNowMs() >= deadlineMs) {
-                finishAttempt(Outcomes.createRetryable("shard " + shard + " " + describeRefusal(shard)));
+                failAttempt(shard);
             } else {
                 int nextLeader = reply == null || namedLeader != 0 ? 0 : reply.getLeaderNode();
                 scope.scheduleAction(
@@ -242,9 +247,14 @@ final class CutRounds {
         return call.equals(callsByShard.get(call.shard)) && call.generation == generation;
     }
 
-    private String describeRefusal(int shard) {
+    private long getCallTimeoutMs() {
+        return LEADER_TIMEOUT_MS + request.getMaxPauseMs();
+    }
+
+    private void failAttempt(int shard) {
         ResultCode dispute = disputesByShard.get(shard);
-        return dispute != null ? Disputes.describeRefusal(dispute) : "has no leader that takes its cut";
+        finishAttempt(Outcomes.createRetryable("shard " + shard + " "
+                + (dispute != null ? Disputes.describeRefusal(dispute) : "has no leader that takes its cut")));
     }
 
     private void finishAttempt(Outcome outcome) {

@@ -28,16 +28,20 @@ final class LoadJobDriver implements RepositoryJobDriver {
     /** Bounds the share of the leader's time that summing the reports takes. */
     private static final int SHARDS_PER_MS = 50;
 
+    private static final String IDLE_RECORD = "idle";
+    private static final String FENCE_RECORD = "fence";
+
     private final RunningJob job;
     private final LeaderContext context;
+    private final DriverRecords records;
     private final LoadSpec spec;
-    /** The last step count of each shard. It falls if the disks of the shard are rolled back. */
+    /** The last step count that each shard has reported to this leader. It falls if the disks of the shard are rolled back. */
     private final Int2LongLinkedOpenHashMap stepCounts = new Int2LongLinkedOpenHashMap();
 
     private final Int2LongLinkedOpenHashMap advanceTimesMs = new Int2LongLinkedOpenHashMap();
 
-    /** The last time at which any shard advanced. */
-    private long advanceTimeMs;
+    /** Whether this leader has seen a shard advance since the last sum. */
+    private boolean hasAdvanced;
 
     private long nextSumMs = Long.MIN_VALUE;
 
@@ -45,8 +49,9 @@ final class LoadJobDriver implements RepositoryJobDriver {
         this.job = job;
         context = job.getContext();
         spec = LoadJobActions.getSpec(job.getRecord().getCommand());
-        advanceTimeMs = context.getNowMs();
-        advanceTimesMs.defaultReturnValue(advanceTimeMs);
+        records = job.getRecords();
+        // A shard that this leader has not seen advance has paused for at least as long as the job.
+        advanceTimesMs.defaultReturnValue(context.getNowMs() - records.getElapsedMs(IDLE_RECORD));
     }
 
     @Override
@@ -79,9 +84,11 @@ final class LoadJobDriver implements RepositoryJobDriver {
         LoadProgress.Builder totals = LoadProgress.newBuilder();
         boolean isComplete = mayCommit;
         String problem = "";
+        long stepCount = 0;
         for (int shard = 0; shard < shardCount; shard++) {
             LoadReport report = findReport(shard);
             addReport(totals, shard, report);
+            stepCount += report.getProgress().getStepCount();
             if (report.getRejected()) {
                 job.failJob(Outcomes.createRejected("shard " + shard + " cannot be loaded: " + report.getProblem()));
                 return;
@@ -94,14 +101,15 @@ final class LoadJobDriver implements RepositoryJobDriver {
         }
         JobProgress progress = describeProgress(totals);
         job.setProgress(progress);
-        long idleMs = context.getNowMs() - advanceTimeMs;
+        long idleMs = records.measureIdleMs(IDLE_RECORD, stepCount, hasAdvanced);
+        hasAdvanced = false;
         job.setWaitReason(problem);
         if (isComplete && spec.hasExpectedRowCount() && totals.getRowCount() != spec.getExpectedRowCount()) {
             job.failJob(Outcomes.createRejected("the shards have loaded " + totals.getRowCount()
                     + " rows, but the backup has " + spec.getExpectedRowCount()));
         } else if (isComplete) {
-            advanceTimeMs = context.getNowMs();
-            job.logStep(JobStep.newBuilder()
+            records.removeStageRecords();
+            job.logStepAndRecords(JobStep.newBuilder()
                     .setCommits(true)
                     .setProgress(progress)
                     .setState(RepositoryJobState.newBuilder()
@@ -121,7 +129,7 @@ final class LoadJobDriver implements RepositoryJobDriver {
                         && ownsChunks(shard)
                         && !context.hasAcceptedDirective(shard, job.getRecord().getCommitTimeUs()))
                 .findFirst();
-        if (fencedShard.isPresent() && context.getNowMs() - advanceTimeMs < getStallTimeoutMs()) {
+        if (fencedShard.isPresent() && records.getElapsedMs(FENCE_RECORD) < getStallTimeoutMs()) {
             job.setWaitReason("shard " + fencedShard.getAsInt() + " to lift its fence");
             return;
         }
@@ -156,13 +164,14 @@ final class LoadJobDriver implements RepositoryJobDriver {
 
     private void addReport(LoadProgress.Builder totals, int shard, LoadReport report) {
         LoadProgress progress = report.getProgress();
-        if (progress.getStepCount() != stepCounts.get(shard) && progress.getLoadId() != 0) {
+        if (progress.getLoadId() != 0) {
+            if (stepCounts.containsKey(shard) && progress.getStepCount() != stepCounts.get(shard)) {
+                hasAdvanced = true;
+                advanceTimesMs.put(shard, context.getNowMs());
+            }
             stepCounts.put(shard, progress.getStepCount());
-            advanceTimeMs = context.getNowMs();
-            advanceTimesMs.put(shard, advanceTimeMs);
-        } else if (report.getAwaitsRebuild() && context.reports().getLeaderNode(shard) != 0) {
-            advanceTimeMs = context.getNowMs();
         }
+        hasAdvanced |= report.getAwaitsRebuild() && context.reports().getLeaderNode(shard) != 0;
         totals.setChunkCount(totals.getChunkCount() + progress.getChunkCount())
                 .setRowCount(totals.getRowCount() + progress.getRowCount() + report.getStagedRowCount())
                 .setByteCount(totals.getByteCount() + progress.getByteCount() + report.getStagedByteCount())

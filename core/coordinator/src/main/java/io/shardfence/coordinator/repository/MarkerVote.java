@@ -5,9 +5,11 @@ import io.shardfence.protocol.wire.BackupScheduleState;
 import io.shardfence.protocol.wire.JobReply;
 import io.shardfence.protocol.wire.JobStep;
 import io.shardfence.protocol.wire.MarkRepository;
+import io.shardfence.protocol.wire.MarkerWrite;
 import io.shardfence.protocol.wire.RepositoryTask;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -20,25 +22,49 @@ import java.util.random.RandomGenerator;
  */
 final class MarkerVote {
     private static final int MAX_WRITER_COUNT = 3;
+    private static final String WRITE_RECORD = "marker-write";
+    private static final String TIMEOUT_RECORD = "marker-vote";
 
     private final StagedDriver driver;
-    private final int writerCount;
-    private final MarkRepository request;
+    private final MarkerWrite write;
     private final Set<Integer> unansweredServers = new TreeSet<>();
     private final List<Integer> serversWithoutMarker = new ArrayList<>();
     private int serverCount;
     private int findCount;
 
-    MarkerVote(StagedDriver driver) {
-        this(driver, 1);
+    private MarkerVote(StagedDriver driver, MarkerWrite write) {
+        this.driver = driver;
+        this.write = write;
     }
 
-    private MarkerVote(StagedDriver driver, int writerCount) {
-        this.driver = driver;
-        this.writerCount = writerCount;
+    /** Starts the vote, or continues that of an earlier leader. Some server must be usable. */
+    static void startVote(StagedDriver driver) {
+        driver.records
+                .findRecord(WRITE_RECORD)
+                .ifPresentOrElse(
+                        record -> new MarkerVote(driver, record.getMarkerWrite()).writeMarker(),
+                        () -> startRound(driver, 1, driver.listUsableServers()));
+    }
+
+    /** The writers are logged first, because a second leader that selected another could put one marker into two repositories. */
+    private static void startRound(StagedDriver driver, int round, List<Integer> candidates) {
+        List<Integer> writers = new ArrayList<>(candidates);
+        Collections.rotate(writers, driver.context.env().random().nextInt(writers.size()));
+        MarkerWrite write = MarkerWrite.newBuilder()
+                .setRequest(createRequest(driver))
+                .setRound(round)
+                .addAllWriters(writers.subList(0, Math.min(StagedDriver.MAX_CANDIDATE_COUNT, writers.size())))
+                .build();
+        driver.records.removeRecord(TIMEOUT_RECORD);
+        driver.records.putRecord(driver.records.editRecord(WRITE_RECORD).setMarkerWrite(write));
+        driver.job.logRecords();
+        driver.continueWith(new MarkerVote(driver, write)::writeMarker);
+    }
+
+    private static MarkRepository createRequest(StagedDriver driver) {
         RandomGenerator random = driver.context.env().random();
         String repositoryId = driver.job.getAccess().getRepositoryId();
-        request = MarkRepository.newBuilder()
+        return MarkRepository.newBuilder()
                 .setMarker(new UUID(random.nextLong(), random.nextLong()).toString())
                 .setMinBackupId(driver.context
                         .state()
@@ -53,16 +79,13 @@ final class MarkerVote {
                 .build();
     }
 
-    void start() {
-        writeMarker(driver.listUsableServers());
-    }
-
-    private void writeMarker(List<Integer> candidates) {
+    private void writeMarker() {
         driver.job.setWaitReason("the servers to open the repository");
         driver.runTask(
-                RepositoryTask.newBuilder().setMark(request.toBuilder().setWrites(true)),
-                candidates,
-                driver.context.env().random().nextInt(candidates.size()),
+                RepositoryTask.newBuilder()
+                        .setMark(write.getRequest().toBuilder().setWrites(true)),
+                write.getWritersList(),
+                0,
                 written -> askServers(),
                 driver::failJob);
     }
@@ -72,7 +95,7 @@ final class MarkerVote {
         serverCount = servers.size();
         unansweredServers.addAll(servers);
         driver.getScope().forEachIndex(serverCount, index -> askServer(servers.get(index)), () -> {});
-        driver.getScope().scheduleAction(driver.job.getTimeoutMs(), () -> {
+        driver.scheduleTimeout(TIMEOUT_RECORD, driver.job.getTimeoutMs(), () -> {
             if (serverCount == 0 || !unansweredServers.isEmpty()) {
                 endVote();
             }
@@ -80,26 +103,19 @@ final class MarkerVote {
     }
 
     private void askServer(int server) {
-        RemoteWork.startWork(
-                driver.getScope(),
-                List.of(server),
-                0,
-                driver.createTaskCalls(RepositoryTask.newBuilder().setMark(request)),
-                new RemoteWork.Listener() {
-                    @Override
-                    public void onComplete(JobReply reply) {
-                        recordAnswer(
-                                server,
-                                reply.getResult().getHasMarker()
-                                        ? () -> findCount++
-                                        : () -> serversWithoutMarker.add(server));
-                    }
+        driver.askServer(server, RepositoryTask.newBuilder().setMark(write.getRequest()), new RemoteWork.Listener() {
+            @Override
+            public void onComplete(JobReply reply) {
+                recordAnswer(
+                        server,
+                        reply.getResult().getHasMarker() ? () -> findCount++ : () -> serversWithoutMarker.add(server));
+            }
 
-                    @Override
-                    public void onFailure(Collection<JobReply> failures, String reason) {
-                        recordAnswer(server, () -> {});
-                    }
-                });
+            @Override
+            public void onFailure(Collection<JobReply> failures, String reason) {
+                recordAnswer(server, () -> {});
+            }
+        });
     }
 
     private void recordAnswer(int server, Runnable counter) {
@@ -115,9 +131,9 @@ final class MarkerVote {
         unansweredServers.clear();
         if (findCount > serversWithoutMarker.size()) {
             driver.job.setWaitReason("");
-            driver.endStage(JobStep.newBuilder().setMarker(request.getMarker()));
-        } else if (writerCount < MAX_WRITER_COUNT && !serversWithoutMarker.isEmpty()) {
-            new MarkerVote(driver, writerCount + 1).writeMarker(serversWithoutMarker);
+            driver.endStage(JobStep.newBuilder().setMarker(write.getRequest().getMarker()));
+        } else if (write.getRound() < MAX_WRITER_COUNT && !serversWithoutMarker.isEmpty()) {
+            startRound(driver, write.getRound() + 1, serversWithoutMarker);
         } else {
             driver.failJob(Outcomes.createRetryable("only " + findCount + " of " + serverCount
                     + " servers find a file that one of them has written to "

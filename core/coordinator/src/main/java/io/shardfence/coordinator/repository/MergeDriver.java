@@ -74,13 +74,11 @@ final class MergeDriver extends StagedDriver {
                                 .setStage(PUBLISHING)
                                 .setMerge(plan))
                         .setCommits(true)));
-        items.startItems(index -> runTask(
+        items.startItems(index -> runItem(
+                items,
+                index,
                 RepositoryTask.newBuilder()
                         .setMergeItem(MergeItem.newBuilder().setPlan(plan).setIndex(index)),
-                servers,
-                index,
-                done -> items.finishItem(
-                        index, done.getResult().getRowCount(), done.getResult().getByteCount()),
-                this::failJob));
+                servers));
     }
 }

@@ -1,24 +1,32 @@
 package io.shardfence.coordinator.repository;
 
+import io.shardfence.coordinator.context.LeaderContext;
+import io.shardfence.protocol.wire.DriverRecord;
 import io.shardfence.protocol.wire.JobCall;
 import io.shardfence.protocol.wire.JobReply;
 import io.shardfence.protocol.wire.ResultCode;
+import io.shardfence.protocol.wire.WorkFailure;
 import io.shardfence.protocol.wire.WorkProgress;
+import io.shardfence.protocol.wire.WorkState;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** An upload or a task that any of several servers can do. It is polled at one of them, and passes to the next when that one fails. */
+/**
+ * An upload or a task that any of several servers can do. It is polled at one of them, and passes to the next when that one fails. Its
+ * record has the servers, their failures and the timers, so the next leader polls the same server and continues the timeouts.
+ */
 final class RemoteWork {
     private static final long CALL_TIMEOUT_MS = 1_500;
     private static final long SILENCE_TIMEOUT_MS = 5_000;
 
-    /** For a replica that answers that it cannot upload yet. It is shorter than a leadership, so the next replica gets its turn. */
+    /** For a replica that answers that it cannot upload yet. */
     private static final long UNAVAILABLE_TIMEOUT_MS = 1_000;
 
     private static final long MIN_POLL_INTERVAL_MS = 8;
@@ -26,17 +34,24 @@ final class RemoteWork {
     /** Polling delays the end of the work by at most its duration divided by this. */
     private static final int AGE_PER_POLL_INTERVAL = 16;
 
+    /** When a store fails, each of thousands of records has a failure. */
+    private static final int MAX_LOGGED_FAILURE_LENGTH = 512;
+
     private final CallScope scope;
+    private final DriverRecords records;
+    private final String recordId;
     private final List<Integer> servers;
     private final long timeoutMs;
     private final Supplier<JobCall.Builder> callSupplier;
     private final Listener listener;
     private final long startMs;
-    /** The servers that have failed since the work last advanced. */
+    /** The servers that have failed since the work last advanced, the latest one last. */
     private final Map<Integer, JobReply> failuresByServer = new LinkedHashMap<>();
 
     private int serverIndex;
     private boolean hasAnyReply;
+    private boolean isSilent = true;
+    private boolean hasFailed;
     private long storedRowCount;
     private long lastReplyMs;
     private long firstFailureMs;
@@ -52,28 +67,64 @@ final class RemoteWork {
 
     private RemoteWork(
             CallScope scope,
-            List<Integer> servers,
+            String recordId,
+            List<Integer> candidates,
             long timeoutMs,
             Supplier<JobCall.Builder> callSupplier,
             Listener listener) {
         this.scope = scope;
-        this.servers =
-                servers.stream().sorted(Comparator.comparing(scope::isSilent)).toList();
+        this.recordId = recordId;
         this.timeoutMs = timeoutMs;
         this.callSupplier = callSupplier;
         this.listener = listener;
-        startMs = getNowMs();
-        lastReplyMs = startMs;
+        records = scope.getJob().getRecords();
+        startMs = scope.getContext().getNowMs();
+        WorkState state = records.startRecord(recordId).getWork();
+        servers = state.getServersCount() > 0
+                ? state.getServersList()
+                : candidates.stream()
+                        .sorted(Comparator.comparing(scope::isSilent))
+                        .toList();
+        serverIndex = state.getServerIndex();
+        hasAnyReply = state.getHasAnyReply();
+        lastReplyMs = state.hasSilenceStartMs() ? state.getSilenceStartMs() : records.getClockMs();
+        state.getFailuresList().forEach(failure -> failuresByServer.put(failure.getServer(), failure.getReply()));
+        firstFailureMs = state.getFirstFailureMs();
+        storedRowCount = state.getStoredRowCount();
+        hasFailed = state.getHasFailed();
     }
 
-    /** The work fails once all {@code servers} have failed, and either no retry can succeed or it has not advanced for {@code timeoutMs}. With 0, one unanswered call fails a server. */
+    /**
+     * Starts the work, or continues it from the record {@code recordId}, whose servers then replace {@code candidates}. It fails once all
+     * servers have failed, and either no retry can succeed or it has not advanced for {@code timeoutMs}.
+     */
     static void startWork(
             CallScope scope,
-            List<Integer> servers,
+            String recordId,
+            List<Integer> candidates,
             long timeoutMs,
             Supplier<JobCall.Builder> callSupplier,
             Listener listener) {
-        new RemoteWork(scope, servers, timeoutMs, callSupplier, listener).pollServer();
+        new RemoteWork(scope, recordId, candidates, timeoutMs, callSupplier, listener).start();
+    }
+
+    /** Returns the server that runs the work of {@code recordId}, if that has started. */
+    static Optional<Integer> findServer(DriverRecords records, String recordId) {
+        return records.findRecord(recordId)
+                .map(record -> record.getWork().getServers(record.getWork().getServerIndex()));
+    }
+
+    /** Describes the latest failure of some work that is retried although all its servers have failed. */
+    static Optional<String> describeRetry(LeaderContext context, Collection<DriverRecord> records) {
+        return records.stream()
+                .map(DriverRecord::getWork)
+                .filter(work -> !work.getHasFailed()
+                        && work.getFailuresCount() > 0
+                        && work.getFailuresCount() == work.getServersCount())
+                .findFirst()
+                .map(work -> work.getFailures(work.getFailuresCount() - 1))
+                .map(failure -> "a retry, after " + context.liveness().getNodeName(failure.getServer()) + ": "
+                        + describeFailure(failure.getReply()));
     }
 
     /** Returns whether the replica has lost the cut, or no other that it reaches still has it. */
@@ -82,35 +133,62 @@ final class RemoteWork {
                 || failure.getBackup().getProgress().getLacksConfirmer();
     }
 
+    private void start() {
+        if (hasFailed) {
+            scope.scheduleAction(0, this::reportFailure);
+            return;
+        }
+        // A leadership can be shorter than the timeout of a call, so the silence under earlier leaders counts.
+        long remainingMs = Math.max(CALL_TIMEOUT_MS, getSilenceTimeoutMs()) - (records.getClockMs() - lastReplyMs);
+        sendCall(Math.max(StagedDriver.MIN_REPLY_WAIT_MS, Math.min(CALL_TIMEOUT_MS, remainingMs)));
+        saveState();
+    }
+
     private void pollServer() {
-        scope.sendCall(servers.get(serverIndex), callSupplier.get(), CALL_TIMEOUT_MS, this::onReply);
+        sendCall(CALL_TIMEOUT_MS);
+    }
+
+    private void sendCall(long callTimeoutMs) {
+        scope.sendCall(servers.get(serverIndex), callSupplier.get(), callTimeoutMs, this::onReply);
+    }
+
+    /** A first server that has never answered has no work to lose. Any other that works gets a second call, because one may be lost. */
+    private long getSilenceTimeoutMs() {
+        return (!hasAnyReply && serverIndex == 0 && servers.size() > 1) || !isServerWorking()
+                ? 0
+                : Math.min(SILENCE_TIMEOUT_MS, Math.max(2 * CALL_TIMEOUT_MS, timeoutMs));
+    }
+
+    private boolean isServerWorking() {
+        return scope.getContext().liveness().isWorking(servers.get(serverIndex));
     }
 
     private void onReply(@Nullable JobReply reply) {
-        if (reply == null || reply.getCode() == ResultCode.RESULT_CODE_UNAVAILABLE) {
-            // Each leader selects the same first server, so a wait for it could outlast every leadership.
-            boolean isFirstServerSilent = reply == null && !hasAnyReply && serverIndex == 0 && servers.size() > 1;
-            if (!isFirstServerSilent
-                    && scope.getContext().liveness().isWorking(servers.get(serverIndex))
-                    && getNowMs() - lastReplyMs
-                            < Math.min(reply == null ? SILENCE_TIMEOUT_MS : UNAVAILABLE_TIMEOUT_MS, timeoutMs)) {
+        isSilent = reply == null || reply.getCode() == ResultCode.RESULT_CODE_UNAVAILABLE;
+        if (reply == null || isSilent) {
+            long silenceTimeoutMs = reply == null ? getSilenceTimeoutMs() : Math.min(UNAVAILABLE_TIMEOUT_MS, timeoutMs);
+            if (isServerWorking() && records.getClockMs() - lastReplyMs < silenceTimeoutMs) {
+                saveState();
                 schedulePoll();
             } else {
                 recordFailure(JobReply.getDefaultInstance());
             }
             return;
         }
-        lastReplyMs = getNowMs();
+        lastReplyMs = records.getClockMs();
         hasAnyReply = true;
         WorkProgress progress = reply.getBackup().getProgress();
         if (scope.getJob().awaitsNewToken(progress)) {
+            saveState();
             scope.scheduleAction(MAX_POLL_INTERVAL_MS, this::pollServer);
         } else if (reply.getCode() != ResultCode.RESULT_CODE_OK
                 || !progress.getFailure().isEmpty()) {
             recordFailure(reply);
         } else if (progress.getComplete()) {
+            failuresByServer.clear();
+            saveState();
             listener.onComplete(reply);
-        } else if (!scope.getContext().liveness().isWorking(servers.get(serverIndex))
+        } else if (!isServerWorking()
                 && servers.stream().anyMatch(scope.getContext().liveness()::isWorking)) {
             // A server with a hung disk answers polls for ever.
             recordFailure(JobReply.getDefaultInstance());
@@ -121,6 +199,7 @@ final class RemoteWork {
             }
             // The server is no longer silent.
             failuresByServer.remove(servers.get(serverIndex), JobReply.getDefaultInstance());
+            saveState();
             listener.onProgress(progress);
             schedulePoll();
         }
@@ -128,32 +207,78 @@ final class RemoteWork {
 
     /** The polls of one server fall on the same instants, so they share a message, and those of different servers do not. */
     private void schedulePoll() {
+        long nowMs = scope.getContext().getNowMs();
         long intervalMs = Long.highestOneBit(Math.max(
-                MIN_POLL_INTERVAL_MS, Math.min(MAX_POLL_INTERVAL_MS, (getNowMs() - startMs) / AGE_PER_POLL_INTERVAL)));
+                MIN_POLL_INTERVAL_MS, Math.min(MAX_POLL_INTERVAL_MS, (nowMs - startMs) / AGE_PER_POLL_INTERVAL)));
         scope.scheduleAction(
-                intervalMs - Math.floorMod(getNowMs() + servers.get(serverIndex), intervalMs), this::pollServer);
+                intervalMs - Math.floorMod(nowMs + servers.get(serverIndex), intervalMs), this::pollServer);
     }
 
     private void recordFailure(JobReply failure) {
-        long nowMs = getNowMs();
-        firstFailureMs = failuresByServer.isEmpty() ? nowMs : firstFailureMs;
+        long clockMs = records.getClockMs();
+        firstFailureMs = failuresByServer.isEmpty() ? clockMs : firstFailureMs;
+        failuresByServer.remove(servers.get(serverIndex));
         failuresByServer.put(servers.get(serverIndex), failure);
         serverIndex = (serverIndex + 1) % servers.size();
-        lastReplyMs = nowMs;
+        lastReplyMs = clockMs;
+        isSilent = true;
         Collection<JobReply> failures = failuresByServer.values();
-        if (failures.size() < servers.size()) {
+        hasFailed = failures.size() == servers.size()
+                && (clockMs - firstFailureMs >= timeoutMs
+                        || failures.stream()
+                                .allMatch(
+                                        reply -> reply.getBackup().getProgress().getRejected())
+                        || isCutLost());
+        saveState();
+        if (hasFailed) {
+            reportFailure();
+        } else if (failures.size() < servers.size()) {
             pollServer();
-        } else if (nowMs - firstFailureMs >= timeoutMs
-                || failures.stream()
-                        .allMatch(reply -> reply.getBackup().getProgress().getRejected())
-                || isCutLost()) {
-            listener.onFailure(failures, describeFailures());
         } else {
             scope.scheduleAction(MAX_POLL_INTERVAL_MS / servers.size(), this::pollServer);
         }
     }
 
-    /** The timeout begins again with each leader, so a server that is down or has a hung disk is not awaited if all others lack the cut. */
+    private void reportFailure() {
+        listener.onFailure(failuresByServer.values(), describeFailures());
+    }
+
+    /** Leaves out what changes with each successful poll, so that healthy work is logged once. */
+    private void saveState() {
+        WorkState.Builder state = WorkState.newBuilder()
+                .addAllServers(servers)
+                .setServerIndex(serverIndex)
+                .setHasAnyReply(hasAnyReply)
+                .setHasFailed(hasFailed);
+        if (isSilent) {
+            state.setSilenceStartMs(lastReplyMs);
+        }
+        if (!failuresByServer.isEmpty()) {
+            state.setFirstFailureMs(firstFailureMs).setStoredRowCount(storedRowCount);
+        }
+        failuresByServer.forEach((server, reply) -> state.addFailures(WorkFailure.newBuilder()
+                .setServer(server)
+                .setReply(shortenFailure(reply, state.getFailuresCount() == failuresByServer.size() - 1))));
+        records.putRecord(records.editRecord(recordId).setWork(state));
+    }
+
+    private static JobReply shortenFailure(JobReply reply, boolean keepsText) {
+        JobReply.Builder shortened = reply.toBuilder().clearId();
+        String text = reply.getBackup().getProgress().getFailure();
+        if (!text.isEmpty()) {
+            shortened
+                    .getBackupBuilder()
+                    .getProgressBuilder()
+                    .clearExpiredTokenHash()
+                    .setFailure(
+                            keepsText
+                                    ? text.substring(0, Math.min(text.length(), MAX_LOGGED_FAILURE_LENGTH))
+                                    : "has failed too");
+        }
+        return shortened.build();
+    }
+
+    /** A server that is down or has a hung disk is not awaited if all others lack the cut. */
     private boolean isCutLost() {
         // The last live replica lacks a confirmer only until it knows that the others are dead, and no new cut could be
         // taken.
@@ -172,6 +297,7 @@ final class RemoteWork {
 
     private String describeFailures() {
         return failuresByServer.entrySet().stream()
+                .sorted(Comparator.comparing(entry -> servers.indexOf(entry.getKey())))
                 .map(entry -> scope.getContext().liveness().getNodeName(entry.getKey()) + ": "
                         + describeFailure(entry.getValue()))
                 .collect(Collectors.joining("; "));
@@ -185,9 +311,5 @@ final class RemoteWork {
             case RESULT_CODE_INVALID -> "cannot work on repositories";
             default -> "does not answer";
         };
-    }
-
-    private long getNowMs() {
-        return scope.getContext().getNowMs();
     }
 }

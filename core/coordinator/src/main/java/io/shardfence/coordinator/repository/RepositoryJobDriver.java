@@ -4,7 +4,7 @@ import io.shardfence.protocol.wire.Job;
 
 /**
  * Advances one repository job during one leadership. Each new leader, and each resumption after a pause, creates a new driver, which
- * must continue from {@link RunningJob#getRecord} alone. It runs on the logic thread.
+ * must continue from {@link RunningJob#getRecord} and its {@link DriverRecords} alone. It runs on the logic thread.
  */
 public interface RepositoryJobDriver {
     /** Runs at each tick and after each applied entry, while {@link RunningJob#canAdvance} is true. */
@@ -12,6 +12,11 @@ public interface RepositoryJobDriver {
 
     /** Runs in place of {@link #advanceJob} otherwise. It may fail the job, and must log nothing else. */
     default void onBlocked() {}
+
+    /** Returns whether the job waits for something to which no timeout applies, so that its clock must stand. */
+    default boolean suspendsClock() {
+        return false;
+    }
 
     /**
      * Runs at each tick after the job has ended during this leadership, until it returns true. A failover skips it, so no safety rule may

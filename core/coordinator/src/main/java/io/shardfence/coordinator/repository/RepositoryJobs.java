@@ -27,6 +27,7 @@ public final class RepositoryJobs {
     private final Proposer proposer;
     private final SecretDistributor secrets;
     private final ServerCalls calls;
+    private final CutRetainer cutRetainer;
     private final BackupScheduler scheduler;
     private final DeferredTask advanceTask;
     private final Map<String, Run> runsByJob = new LinkedHashMap<>();
@@ -40,6 +41,7 @@ public final class RepositoryJobs {
         this.proposer = proposer;
         secrets = new SecretDistributor(context);
         calls = new ServerCalls(context);
+        cutRetainer = new CutRetainer(context, calls);
         scheduler = new BackupScheduler(context, proposer);
         advanceTask = new DeferredTask(context.env().scheduler(), this::advanceJobs);
     }
@@ -67,6 +69,7 @@ public final class RepositoryJobs {
     public void onTick() {
         scheduler.onTick();
         secrets.onTick(context.state().jobs.listRepositoryJobs());
+        cutRetainer.onTick();
         advanceJobs();
     }
 
@@ -113,11 +116,14 @@ public final class RepositoryJobs {
                 RunningJob job = new RunningJob(context, proposer, secrets, active, advanceTask::request);
                 return new Run(job, createDriver(job));
             });
+            run.job().getRecords().advanceClock(!run.driver().suspendsClock());
+            run.job().updateExpiredToken();
             if (run.job().canAdvance()) {
                 run.driver().advanceJob();
             } else {
                 run.driver().onBlocked();
             }
+            run.job().logRecordsIfDue();
         }
         runsByJob.values().removeIf(run -> !neededJobs.contains(run.job().getId()) && cleanUp(run));
         neededJobs.addAll(runsByJob.keySet());
@@ -127,6 +133,7 @@ public final class RepositoryJobs {
 
     private static boolean cleanUp(Run run) {
         run.job().releaseHold();
+        run.job().getRecords().advanceClock(true);
         boolean isClean = run.driver().cleanUp(run.job().getDescription());
         if (isClean) {
             run.driver().close();

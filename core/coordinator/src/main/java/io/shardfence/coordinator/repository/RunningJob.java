@@ -6,9 +6,12 @@ import io.shardfence.coordinator.state.ActionResult;
 import io.shardfence.coordinator.state.ActiveJob;
 import io.shardfence.coordinator.state.CommandActions;
 import io.shardfence.protocol.Repositories;
+import io.shardfence.protocol.Topologies;
+import io.shardfence.protocol.env.VersionRange;
 import io.shardfence.protocol.wire.BeginRepositoryJobCommand;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CoordinatorAction;
+import io.shardfence.protocol.wire.DriverUpdate;
 import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.JobProgress;
 import io.shardfence.protocol.wire.JobResult;
@@ -21,13 +24,24 @@ import io.shardfence.protocol.wire.WorkProgress;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A driver's access to its job: the logged record, the steps that change it, and the progress that only this leader knows. */
+/** A driver's access to its job: the logged record, the steps that change it, and its {@link DriverRecords}. */
 public final class RunningJob {
     private static final int MAX_TEXT_LENGTH = 2_048;
+    /** A change of the leader loses the driver's records of at most this long. */
+    private static final long RECORD_INTERVAL_MS = 250;
+    /** If no record has changed, the clock is logged so often that a change of the leader loses at most this share of a leadership. */
+    private static final int LEADERSHIP_PER_CLOCK_INTERVAL = 8;
+
+    private static final long MAX_CLOCK_INTERVAL_MS = 5_000;
+    /** A waiting backup keeps its cut pinned, which costs disk space. */
+    private static final long MAX_TOKEN_WAIT_MS = 12 * 3_600_000L;
+    /** Its number is the hash of the token that has expired. */
+    private static final String EXPIRED_TOKEN_RECORD = "expired-token";
 
     private final LeaderContext context;
     private final Proposer proposer;
@@ -35,6 +49,10 @@ public final class RunningJob {
     private final ActiveJob job;
     private final Runnable advanceRequester;
     private final Set<String> unloggedNotices = new LinkedHashSet<>();
+    private final DriverRecords records;
+    private final long startMs;
+    private long nextUpdateMs;
+    private boolean hasUnappliedUpdate;
     private @Nullable JobProgress progress;
     private String waitReason = "";
     private String stopId = "";
@@ -51,6 +69,9 @@ public final class RunningJob {
         this.secrets = secrets;
         this.job = job;
         this.advanceRequester = advanceRequester;
+        records = new DriverRecords(context.env().scheduler(), job.getRepositoryJob());
+        startMs = context.getNowMs();
+        nextUpdateMs = startMs + RECORD_INTERVAL_MS;
     }
 
     public LeaderContext getContext() {
@@ -101,8 +122,7 @@ public final class RunningJob {
 
     /** Logs {@code step} with the notices since the last one. The driver does not advance until it is applied. */
     public void logStep(JobStep.Builder step) {
-        step.setJob(getId()).addAllNotices(unloggedNotices);
-        unloggedNotices.clear();
+        addJobAndNotices(step);
         if (step.hasState()) {
             progress = null;
             waitReason = "";
@@ -177,6 +197,49 @@ public final class RunningJob {
         waitReason = truncateText(reason);
     }
 
+    DriverRecords getRecords() {
+        return records;
+    }
+
+    /** Below version 9 the records stay in this leader's memory. */
+    boolean logsRecords() {
+        return Topologies.getClusterVersion(context.state().getTopology()) >= VersionRange.VERSION_9;
+    }
+
+    /** As {@link #logStep}, together with all records. */
+    void logStepAndRecords(JobStep.Builder step) {
+        logStep(logsRecords() ? step.setDriverUpdate(records.createFullUpdate()) : step);
+    }
+
+    /** Logs the records that have changed. The driver does not advance until they are applied. */
+    void logRecords() {
+        if (logsRecords()) {
+            logStep(JobStep.newBuilder().setDriverUpdate(records.createUpdate(getRecord())));
+        } else {
+            requestAdvance();
+        }
+    }
+
+    /** Logs the clock, the records that have changed and the notices, if that is due. The driver does not wait for it. */
+    void logRecordsIfDue() {
+        long nowMs = context.getNowMs();
+        if (nowMs < nextUpdateMs || hasUnappliedUpdate || hasUnappliedStep() || !logsRecords()) {
+            return;
+        }
+        nextUpdateMs = nowMs + RECORD_INTERVAL_MS;
+        DriverUpdate update = records.createUpdate(getRecord());
+        long clockIntervalMs = Math.min(MAX_CLOCK_INTERVAL_MS, (nowMs - startMs) / LEADERSHIP_PER_CLOCK_INTERVAL);
+        boolean isClockDue = !records.listRecords().isEmpty()
+                && update.getClockMs() - getRecord().getClockMs() > clockIntervalMs;
+        if (isClockDue || update.getRecordsCount() > 0 || update.getRemovedIdsCount() > 0) {
+            JobStep.Builder step = JobStep.newBuilder().setDriverUpdate(update);
+            hasUnappliedUpdate = true;
+            proposer.submitAction(
+                    CoordinatorAction.newBuilder().setJobStep(addJobAndNotices(step)),
+                    result -> hasUnappliedUpdate = false);
+        }
+    }
+
     /** Lets the record of the command in {@code action} expire, if the schedule began this job. */
     CoordinatorAction.Builder markIfScheduled(CoordinatorAction action) {
         return isScheduled() ? action.toBuilder().setScheduledJob(getId()) : action.toBuilder();
@@ -205,9 +268,36 @@ public final class RunningJob {
 
     /** Returns whether {@code failure} is due to an expired session token, so that the work must be retried without a timeout. */
     boolean awaitsNewToken(WorkProgress failure) {
-        return failure.hasExpiredTokenHash()
-                && !getDescription().hasEndTimeUs()
-                && secrets.awaitsNewToken(getId(), failure.getExpiredTokenHash());
+        if (!failure.hasExpiredTokenHash() || getDescription().hasEndTimeUs()) {
+            return false;
+        }
+        secrets.recordExpiredToken(failure.getExpiredTokenHash());
+        updateExpiredToken();
+        // A failure with a token that has since been replaced is retried too.
+        return hasExpiredToken()
+                ? records.getElapsedMs(EXPIRED_TOKEN_RECORD) < MAX_TOKEN_WAIT_MS
+                : secrets.findTokenHash(getId()).isPresent();
+    }
+
+    /** Exchanges what the records and the leader's secrets know of the expiry of the job's token. */
+    void updateExpiredToken() {
+        if (lacksSecrets()) {
+            return;
+        }
+        OptionalInt tokenHash = secrets.findTokenHash(getId());
+        if (tokenHash.isPresent()
+                && records.findRecord(EXPIRED_TOKEN_RECORD)
+                        .filter(record -> record.getNumber() == tokenHash.getAsInt())
+                        .isPresent()) {
+            secrets.recordExpiredToken(tokenHash.getAsInt());
+            return;
+        }
+        records.removeRecord(EXPIRED_TOKEN_RECORD);
+        if (hasExpiredToken()) {
+            records.putRecord(records.editRecord(EXPIRED_TOKEN_RECORD)
+                    .setOutlastsStage(true)
+                    .setNumber(tokenHash.orElseThrow()));
+        }
     }
 
     boolean needsHold(String heldStopId) {
@@ -229,8 +319,16 @@ public final class RunningJob {
             described.setWaitingFor("a majority of the witness shards");
         } else if (!waitReason.isEmpty()) {
             described.setWaitingFor(waitReason);
+        } else {
+            RemoteWork.describeRetry(context, records.listRecords()).ifPresent(described::setWaitingFor);
         }
         return described.build();
+    }
+
+    private JobStep.Builder addJobAndNotices(JobStep.Builder step) {
+        step.setJob(getId()).addAllNotices(unloggedNotices);
+        unloggedNotices.clear();
+        return step;
     }
 
     private boolean isWitnessed() {

@@ -12,8 +12,10 @@ import io.shardfence.protocol.wire.RepositorySecrets;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * Keeps the secrets of the active repository jobs in the memory of the leader and of every server. A command hands them to the leader,
@@ -28,13 +30,11 @@ final class SecretDistributor {
 
     private static final long REQUEST_INTERVAL_MS = 250;
     private static final int SERVERS_PER_REQUEST = 16;
-    /** A waiting backup keeps its cut pinned, which costs disk space. */
-    private static final long MAX_TOKEN_WAIT_MS = 12 * 3_600_000L;
 
     private final LeaderContext context;
     private final Map<String, RepositorySecrets> secretsByJob = new TreeMap<>();
-    /** When a server first found the job's current session token expired. */
-    private final Map<String, Long> expiryMsByJob = new TreeMap<>();
+    /** A server has found their current session token expired. */
+    private final Set<String> jobsWithExpiredToken = new TreeSet<>();
 
     private final ArrayDeque<Integer> resendQueue = new ArrayDeque<>();
 
@@ -61,7 +61,7 @@ final class SecretDistributor {
             if (job.getId().equals(receiver.getId())
                     || (hasExpiredToken(job.getId()) && getRepository(job).equals(getRepository(receiver)))) {
                 if (!secrets.equals(secretsByJob.put(job.getId(), secrets))) {
-                    expiryMsByJob.remove(job.getId());
+                    jobsWithExpiredToken.remove(job.getId());
                 }
                 sendToServers(JobMessage.newBuilder().setJob(job.getId()).setSecrets(secrets));
             }
@@ -69,19 +69,20 @@ final class SecretDistributor {
     }
 
     boolean hasExpiredToken(String job) {
-        return expiryMsByJob.containsKey(job);
+        return jobsWithExpiredToken.contains(job);
     }
 
-    /** Takes a server's report that a token has expired, and returns whether {@code job} should retry until it gets another. */
-    boolean awaitsNewToken(String job, int expiredTokenHash) {
-        secretsByJob.forEach((holder, secrets) -> {
-            if (!secrets.getS3SessionToken().isEmpty()
-                    && secrets.getS3SessionToken().hashCode() == expiredTokenHash) {
-                expiryMsByJob.putIfAbsent(holder, context.getNowMs());
-            }
-        });
-        return !getSecrets(job).getS3SessionToken().isEmpty()
-                && context.getNowMs() - expiryMsByJob.getOrDefault(job, context.getNowMs()) < MAX_TOKEN_WAIT_MS;
+    /** Takes a server's report that the token with {@code expiredTokenHash} has expired. */
+    void recordExpiredToken(int expiredTokenHash) {
+        secretsByJob.keySet().stream()
+                .filter(job -> findTokenHash(job).equals(OptionalInt.of(expiredTokenHash)))
+                .forEach(jobsWithExpiredToken::add);
+    }
+
+    /** See {@code WorkProgress.expired_token_hash}. */
+    OptionalInt findTokenHash(String job) {
+        String token = getSecrets(job).getS3SessionToken();
+        return token.isEmpty() ? OptionalInt.empty() : OptionalInt.of(token.hashCode());
     }
 
     private static RepositoryLocation getRepository(ActiveJob job) {
@@ -123,7 +124,7 @@ final class SecretDistributor {
         for (String job : List.copyOf(secretsByJob.keySet())) {
             if (!neededJobs.contains(job)) {
                 secretsByJob.remove(job);
-                expiryMsByJob.remove(job);
+                jobsWithExpiredToken.remove(job);
                 sendToServers(JobMessage.newBuilder().setJob(job).setEnded(true));
             }
         }

@@ -25,13 +25,15 @@ final class ServerProbes {
     /** How long the tolerated ones may take after all others have answered. */
     private static final long GRACE_MS = 3_000;
 
+    private static final String TIMEOUT_RECORD = "probes";
+    private static final String GRACE_RECORD = "probes-grace";
+
     private final StagedDriver driver;
     private final Consumer<List<String>> onSuccess;
     private final Set<Integer> unansweredServers = new TreeSet<>();
     private final Map<Integer, Failure> failuresByServer = new TreeMap<>();
     private final Set<String> pendingIds = new TreeSet<>();
     private int toleratedCount;
-    private long startMs;
     private boolean hasBackups;
     private boolean isOpenedAnywhere;
 
@@ -60,10 +62,9 @@ final class ServerProbes {
         }
         List<Integer> servers = List.copyOf(unansweredServers);
         toleratedCount = servers.size() / SERVERS_PER_TOLERATED_FAILURE;
-        startMs = driver.context.getNowMs();
         driver.job.setWaitReason("the servers to open the repository");
         driver.getScope().forEachIndex(servers.size(), index -> probeServer(servers.get(index)), () -> {});
-        driver.getScope().scheduleAction(driver.job.getTimeoutMs(), this::failUnansweredServers);
+        driver.scheduleTimeout(TIMEOUT_RECORD, driver.job.getTimeoutMs(), this::failUnansweredServers);
     }
 
     private void failUnansweredServers() {
@@ -74,39 +75,32 @@ final class ServerProbes {
                             WorkProgress.getDefaultInstance(),
                             true,
                             driver.context.liveness().getNodeName(server) + " did not open the repository within "
-                                    + Math.min(driver.job.getTimeoutMs(), driver.context.getNowMs() - startMs)
+                                    + Math.min(driver.job.getTimeoutMs(), driver.records.getElapsedMs(TIMEOUT_RECORD))
                                     + " ms"));
         }
     }
 
     private void probeServer(int server) {
-        RemoteWork.startWork(
-                driver.getScope(),
-                List.of(server),
-                0,
-                driver.createTaskCalls(RepositoryTask.newBuilder().setProbe(true)),
-                new RemoteWork.Listener() {
-                    @Override
-                    public void onComplete(JobReply reply) {
-                        if (unansweredServers.remove(server)) {
-                            isOpenedAnywhere = true;
-                            hasBackups |= reply.getResult().getHasBackups();
-                            pendingIds.addAll(reply.getResult().getPendingIdsList());
-                            decideIfAnswered();
-                        }
-                    }
+        driver.askServer(server, RepositoryTask.newBuilder().setProbe(true), new RemoteWork.Listener() {
+            @Override
+            public void onComplete(JobReply reply) {
+                if (unansweredServers.remove(server)) {
+                    isOpenedAnywhere = true;
+                    hasBackups |= reply.getResult().getHasBackups();
+                    pendingIds.addAll(reply.getResult().getPendingIdsList());
+                    decideIfAnswered();
+                }
+            }
 
-                    @Override
-                    public void onFailure(Collection<JobReply> failures, String reason) {
-                        JobReply reply = failures.iterator().next();
-                        recordFailure(
-                                server,
-                                new Failure(
-                                        reply.getBackup().getProgress(),
-                                        reply.getCode() == ResultCode.RESULT_CODE_OK,
-                                        reason));
-                    }
-                });
+            @Override
+            public void onFailure(Collection<JobReply> failures, String reason) {
+                JobReply reply = failures.iterator().next();
+                recordFailure(
+                        server,
+                        new Failure(
+                                reply.getBackup().getProgress(), reply.getCode() == ResultCode.RESULT_CODE_OK, reason));
+            }
+        });
     }
 
     private void recordFailure(int server, Failure failure) {
@@ -119,7 +113,7 @@ final class ServerProbes {
     private void decideIfAnswered() {
         if (!unansweredServers.isEmpty()) {
             if (unansweredServers.size() + countAnsweredFailures() <= toleratedCount) {
-                driver.getScope().scheduleAction(GRACE_MS, this::failUnansweredServers);
+                driver.scheduleTimeout(GRACE_RECORD, GRACE_MS, this::failUnansweredServers);
             }
             return;
         }

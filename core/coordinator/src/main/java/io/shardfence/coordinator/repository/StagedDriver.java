@@ -13,6 +13,7 @@ import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.RepositoryJobState;
 import io.shardfence.protocol.wire.RepositoryTask;
+import io.shardfence.protocol.wire.ServerList;
 import io.shardfence.protocol.wire.TaskResult;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -30,31 +32,44 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A driver that is a sequence of logged stages. Within a stage it is a chain of callbacks, and {@link #startStage} can begin that chain
- * again from the logged state at any time.
+ * again from the logged state at any time. The chain then repeats no work: a task has the same id for every leader, its record names its
+ * server, and that server keeps its result until the stage ends.
  */
 abstract class StagedDriver implements RepositoryJobDriver {
+    /** A leader that inherits a timeout which is about to expire still waits this long for the replies to its own calls. */
+    static final long MIN_REPLY_WAIT_MS = 250;
+
     /** How many servers may try one task. */
-    private static final int MAX_CANDIDATE_COUNT = 5;
+    static final int MAX_CANDIDATE_COUNT = 5;
     /** A job that has committed cannot be undone, so it retries for this many times its timeout. */
     private static final int TIMEOUTS_AFTER_COMMIT = 10;
 
+    private static final String WITNESS_RECORD = "witnesses";
+    private static final String NO_ACCESS_RECORD = "servers-without-access";
+
     final RunningJob job;
+    final DriverRecords records;
     final LeaderContext context;
     private final ServerCalls calls;
     private CallScope scope;
-    /** Tried last. */
-    private Set<Integer> serversWithoutAccess = Set.of();
+    /** Their tasks are cancelled once the step that ends them is applied, because the next leader needs the results if it is lost. */
+    private final List<CallScope> endedScopes = new ArrayList<>();
+
+    /** Tried last. A copy of {@link #NO_ACCESS_RECORD}. */
+    private Set<Integer> serversWithoutAccess;
 
     private @Nullable Runnable continuation = this::restartStage;
     private boolean isCleaningUp;
     private boolean isClean;
-    private long witnessedMs;
 
     StagedDriver(RunningJob job, ServerCalls calls) {
         this.job = job;
         this.calls = calls;
         context = job.getContext();
-        witnessedMs = context.getNowMs();
+        records = job.getRecords();
+        serversWithoutAccess = new TreeSet<>(records.findRecord(NO_ACCESS_RECORD)
+                .map(record -> record.getServers().getServersList())
+                .orElse(List.of()));
         scope = new CallScope(job, calls);
     }
 
@@ -67,7 +82,7 @@ abstract class StagedDriver implements RepositoryJobDriver {
 
     @Override
     public final void advanceJob() {
-        witnessedMs = context.getNowMs();
+        records.removeRecord(WITNESS_RECORD);
         runContinuation();
     }
 
@@ -75,13 +90,21 @@ abstract class StagedDriver implements RepositoryJobDriver {
     @Override
     public final void onBlocked() {
         if (context.isLeadershipWitnessed()) {
-            witnessedMs = context.getNowMs();
+            records.removeRecord(WITNESS_RECORD);
         } else if (!job.hasUnappliedStep()
                 && job.getRecord().getCommitTimeUs() == 0
-                && context.getNowMs() - witnessedMs >= job.getTimeoutMs()) {
+                && records.getElapsedMs(WITNESS_RECORD) >= job.getTimeoutMs()) {
             failJob(Outcomes.createRetryable(
                     "the coordinator is " + context.getWitnesses().explainWait(0)));
         }
+    }
+
+    /** A job waits without limit for its secrets, and after its commit for the witness shards. */
+    @Override
+    public final boolean suspendsClock() {
+        return context.isLeadershipWitnessed()
+                ? job.lacksSecrets()
+                : job.getRecord().getCommitTimeUs() != 0;
     }
 
     private void runContinuation() {
@@ -97,6 +120,7 @@ abstract class StagedDriver implements RepositoryJobDriver {
         if (!isCleaningUp) {
             isCleaningUp = true;
             replaceScope();
+            cancelEndedTasks();
             continuation = () -> startCleanup(ended);
         }
         runContinuation();
@@ -106,6 +130,8 @@ abstract class StagedDriver implements RepositoryJobDriver {
     @Override
     public final void close() {
         scope.close();
+        scope.cancelTasks();
+        cancelEndedTasks();
     }
 
     final CallScope getScope() {
@@ -120,7 +146,8 @@ abstract class StagedDriver implements RepositoryJobDriver {
     /** Ends this stage's calls, logs {@code step}, and starts the stage that is then logged. */
     final void endStage(JobStep.Builder step) {
         replaceScope();
-        job.logStep(step);
+        records.removeStageRecords();
+        job.logStepAndRecords(step);
         continueWith(this::restartStage);
     }
 
@@ -137,11 +164,31 @@ abstract class StagedDriver implements RepositoryJobDriver {
 
     /** Runs {@code action} once {@code condition} holds. The job fails if that takes longer than its timeout. */
     final void waitUntil(String waitReason, BooleanSupplier condition, Runnable action) {
-        pollCondition(context.getNowMs(), waitReason, condition, action);
+        if (condition.getAsBoolean()) {
+            records.removeRecord(waitReason);
+            job.setWaitReason("");
+            action.run();
+        } else if (records.getElapsedMs(waitReason) >= job.getTimeoutMs()) {
+            failJob(Outcomes.createRetryable("waited " + job.getTimeoutMs() + " ms for " + waitReason));
+        } else {
+            job.setWaitReason(waitReason);
+            continueWith(() -> waitUntil(waitReason, condition, action));
+        }
+    }
+
+    /** Runs {@code action} once the record {@code id}, which begins now if it is absent, is {@code timeoutMs} old. */
+    final void scheduleTimeout(String id, long timeoutMs, Runnable action) {
+        scope.scheduleAction(Math.max(MIN_REPLY_WAIT_MS, timeoutMs - records.getElapsedMs(id)), action);
     }
 
     final void setServersWithoutAccess(Set<Integer> servers) {
         serversWithoutAccess = servers;
+        records.removeRecord(NO_ACCESS_RECORD);
+        if (!servers.isEmpty()) {
+            records.putRecord(records.editRecord(NO_ACCESS_RECORD)
+                    .setOutlastsStage(true)
+                    .setServers(ServerList.newBuilder().addAllServers(servers)));
+        }
     }
 
     final boolean hasAccess(int server) {
@@ -165,7 +212,8 @@ abstract class StagedDriver implements RepositoryJobDriver {
     final void runTask(RepositoryTask.Builder task, Consumer<TaskResult> onSuccess, Consumer<Outcome> onFailure) {
         waitUntil("a live server", () -> !listUsableServers().isEmpty(), () -> {
             List<Integer> servers = listUsableServers();
-            // Rendezvous hashing, so that a new leader selects the same server although its list may differ.
+            // Rendezvous hashing, so that a leader which lacks the task's record selects the same server although its
+            // list may differ.
             long taskId = computeTaskId(task);
             int selected = Collections.max(
                     servers, Comparator.comparingLong(server -> HashCommon.murmurHash3(taskId + server)));
@@ -178,7 +226,6 @@ abstract class StagedDriver implements RepositoryJobDriver {
             int taskCount, IntFunction<RepositoryTask.Builder> taskFactory, Consumer<List<TaskResult>> onSuccess) {
         waitUntil("a live server", () -> !listUsableServers().isEmpty(), () -> {
             List<Integer> servers = listUsableServers();
-            // A new leader selects the same servers, and so continues their tasks.
             int firstIndex = Math.floorMod(job.getId().hashCode(), servers.size());
             List<TaskResult> results = new ArrayList<>();
             Consumer<TaskResult> onResult = result -> {
@@ -194,8 +241,36 @@ abstract class StagedDriver implements RepositoryJobDriver {
         });
     }
 
-    /** Tries the server at {@code firstIndex} first. */
+    /** Runs {@code task} as the work of {@code item}. The job fails unless its outcome is OK. */
+    final void runItem(WorkItems items, int item, RepositoryTask.Builder task, List<Integer> servers) {
+        runTask(
+                WorkItems.getRecordId(item),
+                task,
+                servers,
+                item,
+                done -> items.finishItem(
+                        item, done.getResult().getRowCount(), done.getResult().getByteCount()),
+                this::failJob);
+    }
+
+    /** Tries the server at {@code firstIndex} first, unless an earlier leader has selected the servers. */
     final void runTask(
+            RepositoryTask.Builder task,
+            List<Integer> servers,
+            int firstIndex,
+            Consumer<TaskResult> onSuccess,
+            Consumer<Outcome> onFailure) {
+        runTask(getRecordId(computeTaskId(task)), task, servers, firstIndex, onSuccess, onFailure);
+    }
+
+    /** Runs {@code task} on {@code server} alone, and does not retry it. */
+    final void askServer(int server, RepositoryTask.Builder task, RemoteWork.Listener listener) {
+        long taskId = computeTaskId(task) + server;
+        RemoteWork.startWork(scope, getRecordId(taskId), List.of(server), 0, createTaskCalls(task, taskId), listener);
+    }
+
+    private void runTask(
+            String recordId,
             RepositoryTask.Builder task,
             List<Integer> servers,
             int firstIndex,
@@ -208,7 +283,12 @@ abstract class StagedDriver implements RepositoryJobDriver {
                 ? 0
                 : job.getTimeoutMs() * (job.getRecord().getCommitTimeUs() == 0 ? 1 : TIMEOUTS_AFTER_COMMIT);
         RemoteWork.startWork(
-                scope, candidates, timeoutMs, createTaskCalls(task, computeTaskId(task)), new RemoteWork.Listener() {
+                scope,
+                recordId,
+                candidates,
+                timeoutMs,
+                createTaskCalls(task, computeTaskId(task)),
+                new RemoteWork.Listener() {
                     @Override
                     public void onComplete(JobReply reply) {
                         TaskResult result = reply.getResult();
@@ -227,16 +307,16 @@ abstract class StagedDriver implements RepositoryJobDriver {
                 });
     }
 
-    /** Returns the calls of a task that is run anew, even if a server still has the result of an equal one. */
-    final Supplier<JobCall.Builder> createTaskCalls(RepositoryTask.Builder task) {
-        return createTaskCalls(task, context.env().random().nextLong());
-    }
-
-    /** Every leader gives a task the same id, so that it continues a task that takes longer than a leadership. */
+    /** Every leader gives a task the same id. It depends on the state, so that a repeated stage does not get the results of the earlier one. */
     private long computeTaskId(RepositoryTask.Builder task) {
         return Positions.hashWholeKey(ByteString.copyFromUtf8(job.getDescription()
                                 .getBeginTimeUs() + " " + job.getDescription().getId())
+                .concat(job.getRecord().getState().toByteString())
                 .concat(task.build().toByteString()));
+    }
+
+    private static String getRecordId(long taskId) {
+        return "task-" + Long.toHexString(taskId);
     }
 
     /** Each call has the latest secrets, which a repetition of the command may have renewed. */
@@ -264,21 +344,10 @@ abstract class StagedDriver implements RepositoryJobDriver {
         return JobStep.newBuilder().setState(state).setProgress(JobProgress.getDefaultInstance());
     }
 
-    private void pollCondition(long startMs, String waitReason, BooleanSupplier condition, Runnable action) {
-        if (condition.getAsBoolean()) {
-            job.setWaitReason("");
-            action.run();
-        } else if (context.getNowMs() - startMs >= job.getTimeoutMs()) {
-            failJob(Outcomes.createRetryable("waited " + job.getTimeoutMs() + " ms for " + waitReason));
-        } else {
-            job.setWaitReason(waitReason);
-            continueWith(() -> pollCondition(startMs, waitReason, condition, action));
-        }
-    }
-
     private void restartStage() {
+        cancelEndedTasks();
         if (job.lacksOwnMarker()) {
-            waitUntil("a live server", () -> !listUsableServers().isEmpty(), () -> new MarkerVote(this).start());
+            waitUntil("a live server", () -> !listUsableServers().isEmpty(), () -> MarkerVote.startVote(this));
         } else {
             startStage(job.getRecord().getState());
         }
@@ -286,6 +355,12 @@ abstract class StagedDriver implements RepositoryJobDriver {
 
     private void replaceScope() {
         scope.close();
+        endedScopes.add(scope);
         scope = new CallScope(job, calls);
+    }
+
+    private void cancelEndedTasks() {
+        endedScopes.forEach(CallScope::cancelTasks);
+        endedScopes.clear();
     }
 }

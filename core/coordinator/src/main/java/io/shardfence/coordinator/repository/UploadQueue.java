@@ -37,6 +37,11 @@ final class UploadQueue {
         this.starter = starter;
     }
 
+    /** Continues an upload that an earlier leader has given to {@code server}. Must precede the first {@link #addShard}. */
+    void continueShard(int shard, int server) {
+        startShard(serversById.computeIfAbsent(server, Server::new), shard);
+    }
+
     /** {@code servers} must not be empty. The first one is preferred, and starts at once if it can. */
     void addShard(int shard, List<Integer> servers) {
         for (int id : servers) {
@@ -61,11 +66,14 @@ final class UploadQueue {
 
     private void startShards(Server server, Queue<Integer> shards) {
         while (server.runningCount < BackupWorkers.MAX_UPLOAD_COUNT && !shards.isEmpty()) {
-            int shard = shards.remove();
-            if (serversByShard.putIfAbsent(shard, server) == null) {
-                server.runningCount++;
-                starter.startUpload(shard, server.id);
-            }
+            startShard(server, shards.remove());
+        }
+    }
+
+    private void startShard(Server server, int shard) {
+        if (serversByShard.putIfAbsent(shard, server) == null) {
+            server.runningCount++;
+            starter.startUpload(shard, server.id);
         }
     }
 }

@@ -56,13 +56,8 @@ final class VerifyDriver extends StagedDriver {
                 endReading(plan);
             }
         });
-        items.startItems(index -> runTask(
-                RepositoryTask.newBuilder().setVerifyItem(item.setIndex(index)),
-                servers,
-                index,
-                done -> items.finishItem(
-                        index, done.getResult().getRowCount(), done.getResult().getByteCount()),
-                this::failJob));
+        items.startItems(index ->
+                runItem(items, index, RepositoryTask.newBuilder().setVerifyItem(item.setIndex(index)), servers));
     }
 
     private void endReading(VerifyPlan plan) {

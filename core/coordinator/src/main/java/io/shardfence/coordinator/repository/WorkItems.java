@@ -11,6 +11,7 @@ import java.util.function.IntConsumer;
 /** The work items of one stage. It starts those that the log does not list as finished, and logs the others in batches. */
 final class WorkItems {
     private static final long LOG_INTERVAL_MS = 500;
+    private static final String IDLE_RECORD = "idle";
 
     private final StagedDriver driver;
     private final int itemCount;
@@ -18,8 +19,11 @@ final class WorkItems {
     private final Runnable onAllLogged;
     private final Map<Integer, JobProgress> unloggedItems = new TreeMap<>();
     private final long[] runningByteCounts;
+    /** The items of which this leader has had a report. */
+    private final BitSet reportedItems = new BitSet();
+
     private long runningByteCount;
-    private long lastChangeMs;
+    private boolean hasAdvanced;
     private long nextLogMs;
 
     WorkItems(StagedDriver driver, int itemCount, IntConsumer onItemLogged, Runnable onAllLogged) {
@@ -28,7 +32,11 @@ final class WorkItems {
         this.onItemLogged = onItemLogged;
         this.onAllLogged = onAllLogged;
         runningByteCounts = new long[itemCount];
-        lastChangeMs = driver.context.getNowMs();
+    }
+
+    /** Returns the id for the record of the item's {@link RemoteWork}. It is removed once the item is logged. */
+    static String getRecordId(int item) {
+        return "item-" + item;
     }
 
     void startItems(IntConsumer starter) {
@@ -40,28 +48,38 @@ final class WorkItems {
         driver.continueWith(this::logFinishedItems);
         driver.getScope()
                 .forEachIndex(
-                        itemCount, item -> (finished.get(item) ? onItemLogged : starter).accept(item), onAllStarted);
+                        itemCount,
+                        item -> {
+                            if (finished.get(item)) {
+                                releaseItem(item);
+                            } else {
+                                starter.accept(item);
+                            }
+                        },
+                        onAllStarted);
     }
 
     /** Returns the time since any item last advanced, or the job last waited for a new token. */
-    long getIdleMs() {
-        if (driver.job.hasExpiredToken()) {
-            lastChangeMs = driver.context.getNowMs();
-        }
-        return driver.context.getNowMs() - lastChangeMs;
+    long measureIdleMs() {
+        JobProgress logged = driver.job.getDescription().getProgress();
+        long idleMs = driver.records.measureIdleMs(
+                IDLE_RECORD,
+                logged.getItemsDone() + logged.getBytesDone() + runningByteCount,
+                hasAdvanced || driver.job.hasExpiredToken());
+        hasAdvanced = false;
+        return idleMs;
     }
 
     void recordProgress(int item, long byteCount) {
-        if (byteCount != runningByteCounts[item]) {
-            runningByteCount += byteCount - runningByteCounts[item];
-            runningByteCounts[item] = byteCount;
-            lastChangeMs = driver.context.getNowMs();
-        }
+        hasAdvanced |= reportedItems.get(item) && byteCount != runningByteCounts[item];
+        reportedItems.set(item);
+        runningByteCount += byteCount - runningByteCounts[item];
+        runningByteCounts[item] = byteCount;
     }
 
     void finishItem(int item, long rowCount, long byteCount) {
         recordProgress(item, byteCount);
-        lastChangeMs = driver.context.getNowMs();
+        hasAdvanced = true;
         unloggedItems.put(
                 item,
                 JobProgress.newBuilder()
@@ -102,9 +120,14 @@ final class WorkItems {
             for (int item : items) {
                 unloggedItems.remove(item);
                 recordProgress(item, 0);
-                onItemLogged.accept(item);
+                releaseItem(item);
             }
         }
         logFinishedItems();
+    }
+
+    private void releaseItem(int item) {
+        driver.records.removeRecord(getRecordId(item));
+        onItemLogged.accept(item);
     }
 }

@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.wire.BeginRepositoryJobCommand;
 import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.DriverRecord;
+import io.shardfence.protocol.wire.DriverUpdate;
 import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.JobProgress;
 import io.shardfence.protocol.wire.JobRecord;
@@ -12,7 +14,9 @@ import io.shardfence.protocol.wire.JobStep;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.RepositoryJobRecord;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 
 /** Begins repository jobs, and applies the steps of their drivers. The log's order decides between an abort and the step that commits. */
@@ -94,6 +98,9 @@ final class RepositoryJobActions {
         if (!step.getMarker().isEmpty()) {
             record.setMarker(step.getMarker());
         }
+        if (step.hasDriverUpdate()) {
+            applyDriverUpdate(record, step.getDriverUpdate());
+        }
         if (step.hasProgress()) {
             job.setProgress(step.getProgress());
         }
@@ -144,6 +151,16 @@ final class RepositoryJobActions {
                                 "the cluster was restored from volume snapshots, after which the job may have gone on in the earlier history"));
             }
         }
+    }
+
+    private static void applyDriverUpdate(RepositoryJobRecord.Builder record, DriverUpdate update) {
+        Map<String, DriverRecord> recordsById = new LinkedHashMap<>();
+        if (!update.getReplacesAll()) {
+            record.getDriverRecordsList().forEach(earlier -> recordsById.put(earlier.getId(), earlier));
+        }
+        update.getRemovedIdsList().forEach(recordsById::remove);
+        update.getRecordsList().forEach(changed -> recordsById.put(changed.getId(), changed));
+        record.setClockMs(update.getClockMs()).clearDriverRecords().addAllDriverRecords(recordsById.values());
     }
 
     private void failJob(ActiveJob active, Outcome failure) {

@@ -124,6 +124,9 @@ public final class BackupCuts {
                     switch (query.getAction()) {
                         case CUT_ACTION_RETAIN, CUT_ACTION_PREPARE -> {
                             PinnedCut pinned = retainBackup(query.getBackupId()).pinned;
+                            if (pinned != null && query.getSuspendsUpload()) {
+                                pinned.suspendUpload();
+                            }
                             ShardQueryReply.Builder reply = describeCut(ShardCut.newBuilder()
                                     .setIndex(
                                             pinned == null ? 0 : pinned.getCut().getIndex())

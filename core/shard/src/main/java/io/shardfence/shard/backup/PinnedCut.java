@@ -119,6 +119,15 @@ final class PinnedCut {
         return reported;
     }
 
+    /** Ends a running upload. The next {@link #pollUpload} continues it from its last stored file. */
+    void suspendUpload() {
+        if (upload != null && !progress.getComplete()) {
+            upload.cancel();
+            upload = null;
+            progress = WorkProgress.getDefaultInstance();
+        }
+    }
+
     /** Reads a page for the replica that backs it up. A repeated or excess request is ignored. */
     void readDigest(long requestId, CutPageRequest request, Consumer<ScrubDigest> onDigest) {
         if (digestRequestIds.size() < MAX_DIGEST_READ_COUNT && digestRequestIds.add(requestId)) {

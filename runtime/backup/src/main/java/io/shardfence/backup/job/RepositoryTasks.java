@@ -3,6 +3,7 @@ package io.shardfence.backup.job;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.backup.ParallelTasks;
 import io.shardfence.api.backup.RowCounter;
+import io.shardfence.backup.repository.BackupClaims;
 import io.shardfence.backup.repository.BackupSteps;
 import io.shardfence.backup.repository.BackupVerifier;
 import io.shardfence.backup.repository.Catalog;
@@ -138,6 +139,7 @@ public final class RepositoryTasks {
             case PROBE ->
                 result.addAllPendingIds(catalog.listPendingIds())
                         .setHasBackups(!catalog.listBackupIds().isEmpty());
+            case CLAIM_BACKUP -> BackupClaims.claimBackup(repository, task.getClaimBackup());
             case MARK -> result.setHasMarker(JobMarkers.markRepository(repository, task.getMark()));
             case PREPARE_BACKUP -> result = steps.tryPrepare(task.getPrepareBackup(), task.getFindings());
             case COLLECT_PARTS -> steps.collectParts(task.getCollectParts()).ifPresent(result::setBaseDamage);

@@ -53,6 +53,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -106,6 +107,7 @@ public final class MemoryRepository extends MemoryUploads {
     private static final class Backup {
         final String job;
         final Map<Integer, Long> baseRows;
+        final Set<Long> claimedCutIds = new TreeSet<>();
         /** The id of the full backup that this one builds on, or its own. */
         String fullBackupId = "";
 
@@ -181,6 +183,14 @@ public final class MemoryRepository extends MemoryUploads {
         connectServers();
     }
 
+    /** From now on, each server reaches this repository through the workers that {@code wrapper} returns for it. */
+    public void wrapWorkers(UnaryOperator<BackupWorkers> wrapper) {
+        cluster.getAllNodes()
+                .forEach(node -> workersByServer.put(
+                        node.getId(), wrapper.apply(workersByServer.getOrDefault(node.getId(), this))));
+        connectServers();
+    }
+
     /** From now on, no task or upload of {@code server} ends. */
     public void hangServer(int server) {
         workersByServer.put(server, new BackupWorkers() {
@@ -211,6 +221,11 @@ public final class MemoryRepository extends MemoryUploads {
     /** Makes each item of a merge of {@code backupId} take {@code delayMs} longer. */
     public void delayMerge(String backupId, long delayMs) {
         mergeDelaysMsByBackup.put(backupId, delayMs);
+    }
+
+    /** Stands for the uploads of a cut that a rollback has removed from the coordinators' log. */
+    public void claimForLostCut(String backupId) {
+        getBackup(backupId).claimedCutIds.add(0L);
     }
 
     /** Fails every later check of a base's files. */
@@ -288,6 +303,14 @@ public final class MemoryRepository extends MemoryUploads {
                     result.setRequiredCheck(CheckLayers.newBuilder().addLayers(LAYER));
                 } else {
                     result.setPrepared(prepareBackup(job, task.getPrepareBackup()));
+                }
+            }
+            case CLAIM_BACKUP -> {
+                Set<Long> cutIds = getBackup(task.getClaimBackup().getBackupId()).claimedCutIds;
+                cutIds.add(task.getClaimBackup().getCutId());
+                if (cutIds.size() > 1) {
+                    result.setOutcome(Outcomes.createOutcome(
+                            OutcomeStatus.OUTCOME_STATUS_ID_CONFLICT, "another cut has claimed the backup"));
                 }
             }
             case ASSEMBLE_BACKUP -> result.setOutcome(assembleBackup(task.getAssembleBackup()));
