@@ -6,17 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The optional fields that select what a command acts on, and whose absence selects something else or more. */
 public final class SelectorFields {
-    private static final List<String> NAMES = List.of(
-            "hold",
-            "stop_id",
-            "observed_holds",
-            "node",
-            "remove",
-            "repository",
-            "backup",
-            "key",
-            "key_base64",
-            "range");
+    private static final List<String> NAMES =
+            List.of("hold", "stop_id", "observed_holds", "node", "remove", "repository", "backup", "range");
     /** The empty key is a key. */
     private static final List<String> NAMES_WITH_EMPTY_VALUE = List.of("key", "key_base64");
 
@@ -24,7 +15,20 @@ public final class SelectorFields {
 
     /** Refuses what an unset variable in a script produces: an empty string or null. */
     public static void requireValues(Map<String, @Nullable Object> fields) {
-        for (String name : NAMES) {
+        requireValues(fields, NAMES);
+    }
+
+    /** As {@link #requireValues(Map)}, for the routes of backups, in which nearly every field selects rows or backups. */
+    public static void requireAllValues(Map<String, @Nullable Object> fields) {
+        requireValues(
+                fields,
+                fields.keySet().stream()
+                        .filter(name -> !name.equals("timeout_ms"))
+                        .toList());
+    }
+
+    private static void requireValues(Map<String, @Nullable Object> fields, List<String> names) {
+        for (String name : names) {
             if (fields.containsKey(name)
                     && (fields.get(name) == null
                             || (RequestFields.isEmptyText(fields.get(name))

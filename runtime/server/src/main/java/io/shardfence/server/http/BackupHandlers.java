@@ -74,7 +74,7 @@ final class BackupHandlers {
 
     private CompletableFuture<Response> handleRequest(BackupOperation operation, Request request) {
         Map<String, @Nullable Object> fields = request.parseFields();
-        SelectorFields.requireValues(fields);
+        SelectorFields.requireAllValues(fields);
         fields.values().removeIf(Objects::isNull);
         BackupOperationRequest parsed = ProtoBinder.STRICT
                 .bindFields(fields, BackupOperationRequest.newBuilder())
