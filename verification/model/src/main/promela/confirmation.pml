@@ -14,6 +14,7 @@ byte maxWrites = 2;
 byte maxFlips;
 byte maxDrops; /* A drop, a rebuild from that replica and a flip on the third leave no right row. */
 byte maxRebuilds = 1; /* besides those of the scrub */
+byte maxDisputedRebuilds; /* further ones, while the row is disputed */
 
 mtype = {
   NoWrongRowMoves, NoFalseMismatch, NoFlippedRowSpreads, GoodRowSurvives,
@@ -24,7 +25,8 @@ mtype = {
   copy_confirms_source,    /* the confirmer may have been rebuilt from the exporter */
   confirmer_reads_later,   /* it reads whatever it has applied by then */
   unchecked_rebuild,       /* a snapshot's rows are not checked */
-  copy_outvotes_original   /* the scrub counts replicas, not origins */
+  copy_outvotes_original,  /* the scrub counts replicas, not origins */
+  copies_end_dispute       /* a dispute ends when rebuilds have made all replicas copies of one */
 };
 
 /* A row is MISSING, FLIPPED, or the number of writes that it reflects, plus FIRST_VALUE. */
@@ -95,7 +97,8 @@ inline CompareDigests() {
 
 /* ---- Rebuild: OutgoingSnapshot. It abandons the reads of the replica that it replaces. ---- */
 
-#define canRebuild(source) (rebuildCount < maxRebuilds && (rows[source] != FLIPPED || HAS_RACE(unchecked_rebuild)))
+#define canRebuild(source) (rebuildCount < maxRebuilds + (isDisputed -> maxDisputedRebuilds : 0) && \
+  (rows[source] != FLIPPED || HAS_RACE(unchecked_rebuild)))
 inline copyReplica(target, original) {
   rows[target] = rows[original];
   appliedWrites[target] = appliedWrites[original];
@@ -117,6 +120,9 @@ inline Rebuild(rebuilt, source) {
 #define isIndependentPair(n, other) (rows[other] == rows[n] && (origins[other] != origins[n] || HAS_RACE(copy_outvotes_original)))
 #define isRight(n) (rows[n] != FLIPPED && ((agreesOrIsFlipped(n, next(n)) && agreesOrIsFlipped(n, previous(n))) || \
   isIndependentPair(n, next(n)) || isIndependentPair(n, previous(n))))
+
+/* Only the operator, who has the saved rows, ends such a dispute. */
+#define needsOperator (isDisputed && origins[0] == origins[1] && origins[1] == origins[2] && !HAS_RACE(copies_end_dispute))
 
 /* If all three agree this is a clean pass, which makes them independent. */
 inline Decide(n) {
@@ -147,7 +153,7 @@ proctype Replica(byte n) {
   :: ACTION(canBeginStep(n, previous(n)), BeginStep(n, previous(n)))
   :: ACTION(canRebuild(next(n)), Rebuild(n, next(n)))
   :: ACTION(canRebuild(previous(n)), Rebuild(n, previous(n)))
-  :: ACTION(areAllCurrent && isRight(n), Decide(n))
+  :: ACTION(areAllCurrent && isRight(n) && !needsOperator, Decide(n))
   od
 }
 
@@ -155,6 +161,7 @@ proctype Leader() {
   do
   :: ACTION(writeCount < maxWrites, printf("STEP Write\n"); writeCount++)
   :: ACTION(canCompare, CompareDigests())
+  :: ACTION(needsOperator && areAllCurrent && isGood(0) && isGood(1) && isGood(2), printf("STEP DeleteSavedRows\n"); isDisputed = false)
   :: ACTION(hasStep, printf("STEP AbandonStep\n"); EndStep())
   :: ACTION(areAllCurrent && !isRight(0) && !isRight(1) && !isRight(2), printf("STEP LeaveUndecided\n"); isDisputed = true)
   od

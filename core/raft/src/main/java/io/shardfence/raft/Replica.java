@@ -110,6 +110,9 @@ public interface Replica {
      */
     void requestRebuild();
 
+    /** Reports that no independent replica can confirm this copy. The damaged stores that it has replaced, if any, stay for an operator. */
+    void archiveDiscardedStores();
+
     long getAppliedIndex();
 
     /** Returns the index of the last entry in this replica's log, which may be uncommitted. */

@@ -77,6 +77,16 @@ final class DamagedStoreFiles implements DamagedStores {
     }
 
     @Override
+    public void archiveDiscardedStores() {
+        runFileTask(
+                "cannot rename the discarded stores",
+                () -> stores.archiveDiscardedStores()
+                        .ifPresent(archive -> LOG.warn(
+                                "all replicas of a shard are now copies of one, so {} may hold rows that they lack; the node never deletes it",
+                                archive)));
+    }
+
+    @Override
     public void restartWithKeptStores() {
         restartAfter(stores::requestRestoration);
     }

@@ -83,6 +83,8 @@ final class SavedRowFiles implements SavedRows {
             });
             boolean saved = !failedNames.contains(name);
             deleteUnfinishedFile(name);
+            // The scrub takes a file that is not listed for one that an operator has deleted.
+            listFinishedFiles();
             logicExecutor.execute(() -> onResult.accept(saved));
         });
     }
@@ -108,8 +110,7 @@ final class SavedRowFiles implements SavedRows {
     private void requestListing() {
         if (listingPending.compareAndSet(false, true)) {
             fileExecutor.execute(() -> {
-                finishedPaths =
-                        streamFiles(FINISHED_SUFFIX).map(File::getPath).sorted().toList();
+                listFinishedFiles();
                 archivePaths = Stream.ofNullable(
                                 directory.resolveSibling("").toFile().listFiles(this::isRowArchive))
                         .flatMap(Stream::of)
@@ -119,6 +120,10 @@ final class SavedRowFiles implements SavedRows {
                 listingPending.set(false);
             });
         }
+    }
+
+    private void listFinishedFiles() {
+        finishedPaths = streamFiles(FINISHED_SUFFIX).map(File::getPath).sorted().toList();
     }
 
     private boolean isRowArchive(File file) {

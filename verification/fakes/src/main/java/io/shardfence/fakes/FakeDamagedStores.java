@@ -78,6 +78,11 @@ public final class FakeDamagedStores implements DamagedStores {
     }
 
     @Override
+    public void archiveDiscardedStores() {
+        disk.archiveDiscardedStores();
+    }
+
+    @Override
     public void restartWithKeptStores() {
         process.crash();
         restartOnDisk.accept(getKeptDisk());

@@ -55,6 +55,7 @@ public final class FakeDisk implements HistoryStore {
     private @Nullable FakeDisk archivedDisk;
     private boolean archivesKeptDisk;
     private boolean hasDiscardedStores;
+    private boolean hasArchivedDiscardedStores;
     private long minSyncDelayUs = 200;
     private long maxSyncDelayUs = 1_000;
     private boolean congested;
@@ -134,6 +135,7 @@ public final class FakeDisk implements HistoryStore {
     FakeDisk createEmptyDisk() {
         FakeDisk empty = new FakeDisk(scheduler);
         empty.setSyncDelayUs(minSyncDelayUs, maxSyncDelayUs);
+        empty.savedRows.putAll(savedRows);
         return empty;
     }
 
@@ -144,6 +146,15 @@ public final class FakeDisk implements HistoryStore {
 
     void setHasDiscardedStores(boolean hasStores) {
         hasDiscardedStores = hasStores;
+    }
+
+    public boolean hasArchivedDiscardedStores() {
+        return hasArchivedDiscardedStores;
+    }
+
+    void archiveDiscardedStores() {
+        hasArchivedDiscardedStores |= hasDiscardedStores;
+        hasDiscardedStores = false;
     }
 
     void preventDeletionOfKeptDisk() {

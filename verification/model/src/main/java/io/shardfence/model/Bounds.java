@@ -102,7 +102,7 @@ enum Bounds {
     CANCELLED_REPLICA_MOVE(Specification.PAUSE, "cancelsMove = true"),
     WATCHED_KEY(Specification.WATCH, "maxOtherWrites = 3; maxFailovers = 2"),
     CACHED_READS(Specification.PERMITS, "maxReads = 2"),
-    DROPPED_ROW(Specification.CONFIRMATION, "maxDrops = 1"),
+    DROPPED_ROW(Specification.CONFIRMATION, "maxDrops = 1; maxDisputedRebuilds = 2"),
     FLIPPED_ROWS(Specification.CONFIRMATION, "maxFlips = 2; maxRebuilds = 2"),
     REPLACED_REPLICAS(Specification.NEW_REPLICAS, "maxLosses = 2"),
     INTERRUPTED_TRANSFERS(Specification.NEW_REPLICAS, "maxDrops = 0; maxInterruptions = 2"),

@@ -477,6 +477,10 @@ public enum Race implements KnownRace {
             "ServedEntrySurvives",
             "A trusted replica yields to a peer that has committed nothing since its start."),
     UNCONFIRMED_SCAN(Bounds.DROPPED_ROW, "NoWrongRowMoves", "A copy sends the rows that one replica has read."),
+    COPIES_END_DISPUTE(
+            Bounds.DROPPED_ROW,
+            "NoWrongRowMoves",
+            "A dispute ends when rebuilds have made all replicas copies of one."),
     COPY_CONFIRMS_SOURCE(Bounds.DROPPED_ROW, "NoWrongRowMoves", "A replica confirms the one that it was rebuilt from."),
     CONFIRMER_READS_LATER(
             Bounds.DROPPED_ROW, "NoFalseMismatch", "The two replicas of a batch read at different log indexes."),

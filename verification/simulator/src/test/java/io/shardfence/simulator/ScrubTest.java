@@ -192,7 +192,11 @@ class ScrubTest extends ReplicaScenario {
         assertThat(conflict.getProblemsList()).singleElement().asString().contains("shard 0", "without a majority");
         assertThat(getServers().stream().map(ScrubTest::readRows)).containsExactlyElementsOf(rows);
 
+        // Copies of the leader's replica do not show that it was the right one.
         followers.forEach(this::emptyDisk);
+        assertThat(runScrub().getConflictingShardCount()).isEqualTo(1);
+
+        getServers().forEach(node -> node.getDisk().getSavedRows().clear());
         assertThat(runScrub().getProblemsList()).isEmpty();
         assertAllReplicasHold(readRows(getLeader()));
     }

@@ -109,6 +109,7 @@ record ScrubQueries(LeaderContext context) {
                 + (Disputes.isUndecided(dispute)
                         ? " without a majority of independent replicas, or one could not save its rows, or all have a damaged row; nothing was"
                                 + " discarded, and those rows cannot be read, moved or backed up until you write the right ones"
+                                + " and delete the shard's files in saved-rows/"
                         : "; those rows cannot be read, moved or backed up until all replicas are usable and have been compared");
     }
 

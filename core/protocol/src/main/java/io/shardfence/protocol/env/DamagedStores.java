@@ -26,6 +26,9 @@ public interface DamagedStores {
     /** Deletes the discarded stores, if there are any. They stay until this call if the disk has the space for a rebuild too. */
     void deleteDiscardedStores();
 
+    /** Durably renames the discarded stores, if there are any, so that only an operator deletes them. */
+    void archiveDiscardedStores();
+
     /** Deletes the present stores, and restarts the node on the kept ones. */
     void restartWithKeptStores();
 

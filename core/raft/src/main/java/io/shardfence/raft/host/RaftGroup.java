@@ -351,6 +351,13 @@ public final class RaftGroup implements SnapshotGroup, ElectionGroup {
     }
 
     @Override
+    public void archiveDiscardedStores() {
+        if (host.keptStores != null) {
+            host.keptStores.archiveDiscardedStores();
+        }
+    }
+
+    @Override
     public long getLastLogLeadershipId() {
         return log.getLastPosition().term();
     }

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Repairs damage that no single replica's rebuild removes, by a restart with empty stores. Damaged stores are discarded only
- * after peers have shown that they hold every row, and deleted when the rebuild has ended or needs their space. See journal/decisions/store-replacement.md.
+ * after peers have shown that they hold every row, and deleted when the rebuilt replicas have been compared, or need their space. See journal/decisions/store-replacement.md.
  */
 public final class StoreReplacement implements KeptStores {
     private static final Logger LOG = LoggerFactory.getLogger(StoreReplacement.class);
@@ -117,6 +117,14 @@ public final class StoreReplacement implements KeptStores {
         keptEnds.put(group, LogPosition.EMPTY);
     }
 
+    @Override
+    public void archiveDiscardedStores() {
+        if (phase == Phase.NO_KEPT_STORES && mayHaveDiscardedStores) {
+            mayHaveDiscardedStores = false;
+            stores.archiveDiscardedStores();
+        }
+    }
+
     private void loadCommits(DamagedStores.Records records) {
         records.logMetadata().forEach((group, metadata) -> {
             RaftHardState state = HardState.decode(metadata);
@@ -181,7 +189,7 @@ public final class StoreReplacement implements KeptStores {
 
     private void checkDiscardedStores() {
         DiskUsage usage = host.stateStore.getDiskUsage();
-        if (usage.freeBytes() < usage.getMarginBytes() || holdsForAllGroups(this::isRebuilt)) {
+        if (usage.freeBytes() < usage.getMarginBytes() || holdsForAllGroups(this::isRebuiltAndCompared)) {
             mayHaveDiscardedStores = false;
             stores.deleteDiscardedStores();
         }
@@ -196,9 +204,11 @@ public final class StoreReplacement implements KeptStores {
                 .isPresent();
     }
 
-    private boolean isRebuilt(RecoveryGroup group) {
+    /** An offer proves a log position, and not the rows. The source may lack a row that the discarded stores have. */
+    private boolean isRebuiltAndCompared(RecoveryGroup group) {
         return group.getRecovery().hasAppliedRecoveredLog()
-                && !group.getSnapshotReceiver().needsSnapshot();
+                && !group.getSnapshotReceiver().needsSnapshot()
+                && group.getApplier().getCopiedFromNode() == 0;
     }
 
     private void checkKeptStores() {

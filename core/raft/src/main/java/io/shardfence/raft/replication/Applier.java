@@ -79,7 +79,7 @@ public final class Applier {
         return machine != null && machine.allowsPromotion(learner, leavingVoters);
     }
 
-    int getCopiedFromNode() {
+    public int getCopiedFromNode() {
         return machine == null ? 0 : machine.getCopiedFromNode();
     }
 

@@ -210,6 +210,9 @@ final class ShardReplica implements StateMachine {
         if (entry.hasDirective()) {
             state.updateChangeCaches(server.copyScheduler().getRecentChangesBudget());
         }
+        if (entry.getScrubResult().getHasSingleOrigin() && scrubReader.getCopiedFromNode() != 0) {
+            replica.archiveDiscardedStores();
+        }
         scrubReader.onEntryApplied(index, entry);
         queries.onEntryApplied(index, entry);
         server.env().tracer().onShardEntry(state.getShard(), index, entry, accepted);

@@ -190,7 +190,7 @@ public final class ScrubDriver {
         } else if (comparison.takeTimeout()) {
             proposePassInsteadOfComparison();
         } else if (!comparison.getNodes().stream().allMatch(learners::isPresentMember)) {
-            proposeProgress(state.getScrub().toBuilder().clearComparison(), List.of());
+            proposeProgress(state.getScrub().toBuilder().clearComparison());
         } else {
             proposeStep(comparison.createStep(), null);
         }
@@ -221,11 +221,11 @@ public final class ScrubDriver {
     }
 
     private void proposeComparison(ReplicaComparison.Builder next) {
-        proposeProgress(state.getScrub().toBuilder().setComparison(next), List.of());
+        proposeProgress(state.getScrub().toBuilder().setComparison(next));
     }
 
     private void proposePassInsteadOfComparison() {
-        proposeProgress(createPass().setRequested(true).clearComparison(), List.of());
+        proposeProgress(createPass().setRequested(true).clearComparison());
     }
 
     private boolean hasNewRequest() {
@@ -267,15 +267,14 @@ public final class ScrubDriver {
         step = null;
         ScrubProgress.Builder progress = state.getScrub().toBuilder();
         copyMismatches.forEach(range -> Disputes.assignState(progress, range, DisputeState.DISPUTE_STATE_SUSPECTED));
-        proposeProgress(
-                progress.setCopyMismatchCount(progress.getCopyMismatchCount() + copyMismatches.size()), List.of());
+        proposeProgress(progress.setCopyMismatchCount(progress.getCopyMismatchCount() + copyMismatches.size()));
         copyMismatches.clear();
     }
 
     private void proposeNextStep(long nowMs, List<Integer> nodes) {
         Dispute dispute = findDueDispute(nowMs);
         if (dispute == null && (hasNewRequest() || !state.getScrub().hasCursor())) {
-            proposeProgress(createPass(), List.of());
+            proposeProgress(createPass());
             return;
         }
         ScrubStep.Builder entry = ScrubStep.newBuilder()
@@ -355,9 +354,17 @@ public final class ScrubDriver {
         ScrubProgress.Builder progress = state.getScrub().toBuilder();
         Dispute dispute = finished.dispute();
         List<Integer> outvotedNodes = List.of();
-        if (vote.isClean()) {
+        boolean hasSingleOrigin = finished.nodes().containsAll(finished.voters()) && vote.hasSingleOrigin();
+        // A rebuild may have replaced the only replica with the right rows. An operator deletes their file after
+        // judging it.
+        boolean awaitsOperator = vote.isClean() && hasSingleOrigin && vote.hasSavedFile();
+        if (awaitsOperator && dispute != null && dispute.getState() == DisputeState.DISPUTE_STATE_SUSPECTED) {
+            recordVerdict(progress, range, List.of());
+        } else if (vote.isClean() && !(awaitsOperator && dispute != null && Disputes.isUndecided(dispute))) {
             server.env().tracer().hitProbe(ShardProbe.SCRUB_STEP_AGREED);
-            Disputes.assignState(progress, range, null);
+            if (dispute != null || !awaitsOperator) {
+                Disputes.assignState(progress, range, null);
+            }
         } else if (dispute != null && Disputes.isUndecided(dispute)) {
             recheckCount++;
             recheckTimeMs = server.getNowMs() + RECHECK_INTERVAL_MS;
@@ -377,7 +384,10 @@ public final class ScrubDriver {
             outvotedNodes = recordLearnerResult(progress, finished, range, vote);
             advancePass(progress, shortest);
         }
-        proposeProgress(progress, outvotedNodes);
+        proposeScrubResult(ScrubResult.newBuilder()
+                .setProgress(progress)
+                .addAllOutvotedNodes(outvotedNodes)
+                .setHasSingleOrigin(hasSingleOrigin));
     }
 
     /** Returns the learners that are rebuilt, because they differ from what every voter has. After any difference a learner needs a new pass. */
@@ -420,12 +430,12 @@ public final class ScrubDriver {
         }
     }
 
-    private void proposeProgress(ScrubProgress.Builder progress, List<Integer> outvotedNodes) {
-        proposeEntry(
-                ShardEntry.newBuilder()
-                        .setScrubResult(
-                                ScrubResult.newBuilder().setProgress(progress).addAllOutvotedNodes(outvotedNodes)),
-                comparison::onResultApplied);
+    private void proposeProgress(ScrubProgress.Builder progress) {
+        proposeScrubResult(ScrubResult.newBuilder().setProgress(progress));
+    }
+
+    private void proposeScrubResult(ScrubResult.Builder result) {
+        proposeEntry(ShardEntry.newBuilder().setScrubResult(result), comparison::onResultApplied);
     }
 
     /** Each step gets the share of the period that it has of the shard's bytes. */

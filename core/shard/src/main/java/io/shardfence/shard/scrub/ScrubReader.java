@@ -60,7 +60,7 @@ public final class ScrubReader {
         stepIndex = index;
         digest = null;
         savedRows = false;
-        fileName = step.getSavesRows() ? "shard-" + state.getShard() + "-entry-" + index : null;
+        fileName = step.getSavesRows() ? getFilePrefix() + index : null;
         deadlineMs = server.getNowMs() + TIMEOUT_MS;
         if (!step.getComparesRange()) {
             scan = new ScrubScan(state, step);
@@ -85,6 +85,8 @@ public final class ScrubReader {
         }
         return answer.setDigest(digest)
                 .setSavedRows(savedRows)
+                .setHasSavedFile(
+                        server.savedRows().listFiles().stream().anyMatch(path -> path.contains(getFilePrefix())))
                 .setOriginNode(origin.getNode())
                 .build();
     }
@@ -129,6 +131,10 @@ public final class ScrubReader {
             server.savedRows().abortFile(fileName);
             fileName = null;
         }
+    }
+
+    private String getFilePrefix() {
+        return "shard-" + state.getShard() + "-entry-";
     }
 
     private boolean isReading() {

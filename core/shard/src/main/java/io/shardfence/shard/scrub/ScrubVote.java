@@ -33,6 +33,15 @@ record ScrubVote(Map<Integer, ScrubMessage> answersByNode) {
         return streamDigests().distinct().count() == 1 && streamDigests().allMatch(ScrubVote::isUndamaged);
     }
 
+    /** Returns whether rebuilds have made all replicas copies of one, so that they agree even on a wrong row. */
+    boolean hasSingleOrigin() {
+        return countOrigins(answer -> true) == 1;
+    }
+
+    boolean hasSavedFile() {
+        return answersByNode.values().stream().anyMatch(answer -> answer.getSavedRows() || answer.getHasSavedFile());
+    }
+
     /** Returns the digest that ends first, so that every replica has read the rows that it covers. */
     ScrubDigest getShortestDigest() {
         return streamDigests()

@@ -43,6 +43,9 @@ public final class ScriptedReplica implements Replica {
     }
 
     @Override
+    public void archiveDiscardedStores() {}
+
+    @Override
     public long getLastLogIndex() {
         return getAppliedIndex();
     }

@@ -14,6 +14,7 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -85,9 +86,12 @@ public final class ReplacedStores {
 
     /** Moves the kept stores to a directory that no node uses, and returns it. */
     public Path archiveKeptStores() throws IOException {
-        Path archive = directory.resolve(ARCHIVE_NAME.format(Instant.now()));
-        renameIfPresent(keptPath, archive);
-        return archive;
+        return archiveStores(keptPath);
+    }
+
+    /** As {@link #archiveKeptStores}, if there are discarded stores. */
+    public synchronized Optional<Path> archiveDiscardedStores() throws IOException {
+        return Files.exists(discardedPath) ? Optional.of(archiveStores(discardedPath)) : Optional.empty();
     }
 
     public synchronized void discardKeptStores() throws IOException {
@@ -126,6 +130,12 @@ public final class ReplacedStores {
         if (directory.toFile().getUsableSpace() < 2 * byteCount) {
             deleteDiscardedStores();
         }
+    }
+
+    private Path archiveStores(Path stores) throws IOException {
+        Path archive = directory.resolve(ARCHIVE_NAME.format(Instant.now()));
+        renameIfPresent(stores, archive);
+        return archive;
     }
 
     private void restoreStores(Path request) throws IOException {
