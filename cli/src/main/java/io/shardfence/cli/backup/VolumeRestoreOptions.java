@@ -7,6 +7,7 @@ import io.shardfence.cli.support.Text;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.Users;
+import io.shardfence.protocol.VolumeRestores;
 import io.shardfence.protocol.wire.CommandReply;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
@@ -33,7 +34,7 @@ final class VolumeRestoreOptions {
             names = "--unmarked",
             description =
                     "With --volumes: take every running member as it is, also without the marker that `hold-while` and"
-                            + " `stop --volume-snapshots` write. Nothing checks that such volumes fit together.")
+                            + " `stop --volume-snapshots` write. Such volumes are refused only if a shard shows that they do not fit together.")
     private boolean unmarked;
 
     boolean isPresent() {
@@ -59,7 +60,9 @@ final class VolumeRestoreOptions {
         notices.accept("history " + reply.getOutcome().getHistoryId() + " has begun; waiting for the shards");
         long deadlineNs = System.nanoTime() + timeout.toNanos();
         StatusReply status = admin.getStatus();
-        while (status.getUnavailableShardCount() > 0 && !Restores.isUnfinished(status.getRestore())) {
+        while (status.getUnavailableShardCount() > 0
+                && !status.getRolledBack()
+                && !Restores.isUnfinished(status.getRestore())) {
             if (System.nanoTime() - deadlineNs >= 0) {
                 throw new AdminException(Outcomes.createRetryable("the new history has begun, but "
                         + status.getUnavailableShardCount() + " of " + status.getShardCount()
@@ -67,6 +70,9 @@ final class VolumeRestoreOptions {
             }
             Thread.sleep(POLL_INTERVAL_MS);
             status = admin.getStatus();
+        }
+        if (status.getRolledBack()) {
+            throw new AdminException(Outcomes.createRejected(VolumeRestores.ROLLBACK_REFUSAL));
         }
         return reply;
     }

@@ -51,10 +51,10 @@ public final class StartCommand extends ChangeCommand {
     private CommandReply releaseHolds(AdminClient admin) {
         if (stopId == null) {
             if (hold == null && !all) {
-                return admin.start(getId("start"));
+                return admin.releaseOlderHolds(getId("start"), "", getElapsedTime());
             }
             String name = hold == null ? Defaults.HOLD_NAME : StopOptions.requireNotEmpty("--hold", hold);
-            return admin.start(getId("start"), name);
+            return admin.releaseOlderHolds(getId("start"), name, getElapsedTime());
         }
         if (hold != null || all) {
             throw new IllegalArgumentException((all ? "--all" : "--hold") + " and --stop-id are mutually exclusive");
@@ -64,7 +64,7 @@ public final class StartCommand extends ChangeCommand {
 
     private String describeOutcome(Outcome outcome) {
         String released = outcome.getReleasedCount() == 0
-                ? "No hold had that name."
+                ? "No hold had that name when this command began."
                 : "Released " + Text.escapeUnprintable(String.join(", ", outcome.getReleasedList())) + ".";
         if (outcome.hasMembersUnchanged()) {
             released += outcome.getMembersUnchanged()

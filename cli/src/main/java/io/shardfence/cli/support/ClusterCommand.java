@@ -59,6 +59,11 @@ public abstract class ClusterCommand extends CliCommand {
         return ProcessDeadline.getRemainingTimeout(getTimeout(), ProcessDeadline.getElapsedTime());
     }
 
+    /** Returns the time since the launcher started. */
+    protected static Duration getElapsedTime() {
+        return ProcessDeadline.getElapsedTime();
+    }
+
     /** See {@link ClusterOption#formatCommand}. Quote the user's text with {@link Text#quoteForShell}. */
     protected final String formatCommand(String arguments) {
         return cluster.formatCommand(arguments);

@@ -8,11 +8,13 @@ import io.shardfence.protocol.wire.StopIds;
 public final class ObservedHolds {
     private ObservedHolds() {}
 
-    /** Returns the stop ids of the holds named {@code holdName}, or of the default ones if that is empty. */
-    public static StopIds listStopIds(StatusReply status, String holdName) {
+    /** Returns the stop ids of the holds named {@code holdName}, or of the default ones if that is empty, from the age {@code minAgeUs}. */
+    public static StopIds listStopIds(StatusReply status, String holdName, long minAgeUs) {
         StopIds.Builder observed = StopIds.newBuilder();
         for (Hold hold : status.getHoldsList()) {
-            if (hold.getName().equals(holdName.isEmpty() ? Defaults.HOLD_NAME : holdName)) {
+            // A leader of release 0.7.0 reports no age.
+            long ageUs = hold.hasAgeUs() ? hold.getAgeUs() : status.getTimeUs() - hold.getSinceUs();
+            if (hold.getName().equals(holdName.isEmpty() ? Defaults.HOLD_NAME : holdName) && ageUs >= minAgeUs) {
                 observed.addStopIds(hold.getStopId());
             }
         }

@@ -13,6 +13,13 @@ public final class VolumeRestores {
                     + " them and run `shardfence restore --volumes`. If the nodes only lost power while snapshots were being taken, run"
                     + " `shardfence recover --resume-history`. Beside a running cluster, the node goes on by itself";
 
+    /** Volumes that were copied under one hold have no decision that the coordinators' lack. */
+    public static final String ROLLBACK_REFUSAL =
+            "the volumes do not fit together: a server has acted on coordinators' entries that their volumes lack, so discarded rows"
+                    + " may be back and chunks may have two owners or none. If a node was not restored, stop every node, empty that"
+                    + " one's data directory, put all volumes back again, and repeat the command. If all were restored, they are not"
+                    + " from one stop; `shardfence recover --coordinators` then rebuilds the chunk map from the shards";
+
     private VolumeRestores() {}
 
     /** Returns whether a restore began {@code history}, and the node with {@code marker} has adopted it. */

@@ -14,8 +14,20 @@ class ObservedHoldsTest {
                 .addHolds(Hold.newBuilder().setName("nightly").setStopId("second"))
                 .build();
 
-        assertThat(ObservedHolds.listStopIds(status, "").getStopIdsList()).containsExactly("first");
-        assertThat(ObservedHolds.listStopIds(status, "nightly").getStopIdsList())
+        assertThat(ObservedHolds.listStopIds(status, "", 0).getStopIdsList()).containsExactly("first");
+        assertThat(ObservedHolds.listStopIds(status, "nightly", 0).getStopIdsList())
                 .containsExactly("second");
+    }
+
+    @Test
+    void holdWithoutAnAgeIsJudgedByTheClusterTime() {
+        StatusReply status = StatusReply.newBuilder()
+                .setTimeUs(100)
+                .addHolds(Hold.newBuilder().setName("nightly").setStopId("old").setSinceUs(10))
+                .addHolds(Hold.newBuilder().setName("nightly").setStopId("new").setSinceUs(90))
+                .build();
+
+        assertThat(ObservedHolds.listStopIds(status, "nightly", 50).getStopIdsList())
+                .containsExactly("old");
     }
 }

@@ -56,6 +56,7 @@ import io.shardfence.protocol.wire.StatusReply;
 import io.shardfence.protocol.wire.StepDownReply;
 import io.shardfence.protocol.wire.StepDownRequest;
 import io.shardfence.protocol.wire.StopCommand;
+import io.shardfence.protocol.wire.StopIds;
 import io.shardfence.protocol.wire.TopChunksQuery;
 import io.shardfence.protocol.wire.TopChunksReply;
 import io.shardfence.protocol.wire.Topology;
@@ -92,6 +93,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AdminClient implements AutoCloseable {
     public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+
+    private static final int MAX_HOLD_READ_COUNT = 20;
 
     private final HttpConnector connector;
     private final ExecutorService executor;
@@ -149,7 +152,7 @@ public final class AdminClient implements AutoCloseable {
      * other default hold. Otherwise it is rejected. Programs that share an account and a host should use {@link #releaseStop}.
      */
     public CommandReply start(String id) {
-        return releaseObservedHolds(id, "");
+        return releaseOlderHolds(id, "", Duration.ZERO);
     }
 
     /** Releases every hold named {@code hold}. */
@@ -157,22 +160,37 @@ public final class AdminClient implements AutoCloseable {
         if (hold.isEmpty()) {
             throw new IllegalArgumentException("the name of the hold must not be empty");
         }
-        return releaseObservedHolds(id, hold);
+        return releaseOlderHolds(id, hold, Duration.ZERO);
     }
 
-    /** Reads the holds first and considers only those, so that a delay cannot release a newer stop. */
-    private CommandReply releaseObservedHolds(String id, String hold) {
+    /**
+     * As {@link #start(String, String)}, or with an empty {@code hold} as {@link #start(String)}, for a command that began
+     * {@code elapsedTime} before this call. It considers only the holds that are older than the command, so that no delay lets it
+     * release a later stop.
+     */
+    public CommandReply releaseOlderHolds(String id, String hold, Duration elapsedTime) {
         long startNs = System.nanoTime();
-        AdminReply status = sendRequest(createStatusRequest().build());
-        if (status.hasError()) {
-            return CommandReply.newBuilder()
-                    .setId(id)
-                    .setOutcome(status.getError())
-                    .build();
+        long commandStartNs = startNs - elapsedTime.toNanos();
+        StopIds olderHolds = StopIds.getDefaultInstance();
+        // The leader measures the ages at some moment of a read. If a hold's age leaves the order open, a quicker read
+        // decides it.
+        for (int readCount = 0; readCount < MAX_HOLD_READ_COUNT; readCount++) {
+            long sentUs = (System.nanoTime() - commandStartNs) / 1_000;
+            AdminReply status = withElapsedTime(startNs)
+                    .sendRequest(createBriefStatusRequest().build());
+            long receivedUs = (System.nanoTime() - commandStartNs) / 1_000;
+            if (status.hasError()) {
+                return CommandReply.newBuilder()
+                        .setId(id)
+                        .setOutcome(status.getError())
+                        .build();
+            }
+            olderHolds = ObservedHolds.listStopIds(status.getStatus(), hold, receivedUs);
+            if (olderHolds.equals(ObservedHolds.listStopIds(status.getStatus(), hold, sentUs))) {
+                break;
+            }
         }
-        StartCommand.Builder start = StartCommand.newBuilder()
-                .setHold(hold)
-                .setObservedHolds(ObservedHolds.listStopIds(status.getStatus(), hold));
+        StartCommand.Builder start = StartCommand.newBuilder().setHold(hold).setObservedHolds(olderHolds);
         if (hold.isEmpty()) {
             start.setOnlyOwn(true);
         }
@@ -281,9 +299,7 @@ public final class AdminClient implements AutoCloseable {
 
     /** As {@link #getStatus}, without the fields whose cost grows with the cluster. */
     public StatusReply getBriefStatus() {
-        return runQuery(AdminRequest.newBuilder()
-                        .setStatus(StatusQuery.newBuilder().setBrief(true)))
-                .getStatus();
+        return runQuery(createBriefStatusRequest()).getStatus();
     }
 
     /** Probes every group. The reply is ok only if every shard serves and has a usable spare replica. */
@@ -499,6 +515,10 @@ public final class AdminClient implements AutoCloseable {
 
     private static AdminRequest.Builder createStatusRequest() {
         return AdminRequest.newBuilder().setStatus(StatusQuery.getDefaultInstance());
+    }
+
+    private static AdminRequest.Builder createBriefStatusRequest() {
+        return AdminRequest.newBuilder().setStatus(StatusQuery.newBuilder().setBrief(true));
     }
 
     private static Thread createThread(Runnable task) {

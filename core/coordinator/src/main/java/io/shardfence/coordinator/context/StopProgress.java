@@ -3,8 +3,10 @@ package io.shardfence.coordinator.context;
 import io.shardfence.protocol.wire.AuditRecord;
 import io.shardfence.protocol.wire.Hold;
 import io.shardfence.protocol.wire.VolumeSnapshots;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -21,14 +23,28 @@ public final class StopProgress {
     /** The stops whose cleanup has ended in this term. Each has a hold. */
     private final Set<String> cleanedStopIds = new LinkedHashSet<>();
 
+    /** By stop id, the monotonic time at which this leader proposed the hold. */
+    private final Map<String, Long> proposalTimesMs = new LinkedHashMap<>();
+
+    private final long startMs;
+
     public StopProgress(LeaderContext context) {
         this.context = context;
+        startMs = context.getNowMs();
     }
 
     /** A window with a problem is of no use for a restore, which the start reports, so the stop does not wait for its markers. */
     public static boolean awaitsMarkers(Hold hold) {
         VolumeSnapshots snapshots = hold.getVolumeSnapshots();
         return hold.hasVolumeSnapshots() && !snapshots.getReady() && !snapshots.hasProblem();
+    }
+
+    /** Does nothing unless the command {@code id}, which has just been applied, has placed a hold. */
+    public void recordProposalTime(String id, long proposalMs) {
+        Hold hold = context.state().holds.findHold(id);
+        if (hold != null && hold.getSinceUs() == context.state().getTimeUs()) {
+            proposalTimesMs.put(id, proposalMs);
+        }
     }
 
     public void markCleaned(String stopId) {
@@ -47,6 +63,7 @@ public final class StopProgress {
 
     public void onTick() {
         cleanedStopIds.removeIf(stopId -> !context.state().holds.hasHold(stopId));
+        proposalTimesMs.keySet().removeIf(stopId -> !context.state().holds.hasHold(stopId));
     }
 
     /** Returns what the stop of the logged {@code hold} waits for, as a phrase that follows "the stop is". */
@@ -72,6 +89,7 @@ public final class StopProgress {
         boolean isWitnessed = context.getWitnesses().isWitnessed(hold.getSinceUs());
         boolean isFinished = context.state().holds.isFinished(hold.getStopId()) && !isRolledBack;
         Hold.Builder described = hold.toBuilder()
+                .setAgeUs(getAgeUs(hold))
                 .setAcknowledged(isFinished || (hold.getAcknowledged() && isWitnessed && !awaitsMarkers(hold)))
                 .setAwaitsWitnesses(hold.getAcknowledged() && !isWitnessed && !isRolledBack);
         if (isRolledBack) {
@@ -85,6 +103,17 @@ public final class StopProgress {
             findWait(hold).ifPresent(wait -> described.setUnsafeReason("the stop is " + wait));
         }
         return described.build();
+    }
+
+    /** The age is rounded up, so that a start which follows its stop within a millisecond finds the hold older than itself. */
+    private long getAgeUs(Hold hold) {
+        Long proposalMs = proposalTimesMs.get(hold.getStopId());
+        if (proposalMs != null) {
+            return 1_000 * (context.getNowMs() - proposalMs + 1);
+        }
+        // An operator's hold is then from an earlier term, even if the cluster time has stood still since.
+        return Math.max(
+                context.getNowUs() - hold.getSinceUs(), hold.hasJob() ? 0 : 1_000 * (context.getNowMs() - startMs));
     }
 
     private boolean awaitsCleanup(Hold hold) {

@@ -253,7 +253,7 @@ public final class Leader implements StateListener {
             return false;
         }
         if (request.hasCommand()) {
-            return stopGrace.submitCall(windows.wrapCall(call));
+            return !windows.defersStart(call) && stopGrace.submitCall(windows.wrapCall(call));
         }
         if (Queries.isCheck(request)) {
             return health.prober()

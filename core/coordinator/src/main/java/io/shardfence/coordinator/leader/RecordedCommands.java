@@ -157,7 +157,7 @@ final class RecordedCommands {
 
     private ReplayCall replayCommand(AuditRecord record, Consumer<AdminReply.Builder> callback) {
         ReplayCall call = new ReplayCall(record.getCommand(), callback);
-        commands.replayCall(windows.wrapCall(call), record.getTimeUs());
+        commands.replayCall(windows.wrapCall(call), record);
         return call;
     }
 

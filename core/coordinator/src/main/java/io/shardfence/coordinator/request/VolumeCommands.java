@@ -10,9 +10,11 @@ import io.shardfence.protocol.VolumeRestores;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.AuditRecord;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.Outcome;
+import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.protocol.wire.VolumeMarker;
 import io.shardfence.protocol.wire.VolumeMessage;
@@ -42,6 +44,7 @@ public final class VolumeCommands {
     private final Supplier<@Nullable LocalReplica> local;
     private final RequestRouter router;
     private final MarkerVerdicts verdicts;
+    private final long startHistoryId;
 
     /** While parked: by node, when a verified process last sent a message. */
     private final Map<Integer, Long> verifiedMessageTimesMs = new TreeMap<>();
@@ -72,6 +75,7 @@ public final class VolumeCommands {
         this.topology = topology;
         this.local = local;
         this.router = router;
+        startHistoryId = history.getId();
         verdicts = new MarkerVerdicts(env, history, local, this::awaitsLoggedRestore);
     }
 
@@ -158,6 +162,17 @@ public final class VolumeCommands {
                                         + " has no marker of a volume snapshot, and is not verified; for volumes without markers, add --unmarked"));
                 return;
             }
+            if (mayBeOfEarlierRestore(command)) {
+                sendFailure(
+                        peer,
+                        request,
+                        Outcomes.createOutcome(
+                                OutcomeStatus.OUTCOME_STATUS_ID_CONFLICT,
+                                "id " + command.getId()
+                                        + " is that of an earlier restore, and the coordinators have restarted since;"
+                                        + " if volumes were put back again, repeat the command with a new id"));
+                return;
+            }
             routeUnlessParked(
                     peer,
                     request.toBuilder()
@@ -189,6 +204,21 @@ public final class VolumeCommands {
                 && getState() != null
                 && !awaitsLoggedRestore()
                 && !isRecorded(command);
+    }
+
+    /**
+     * Later snapshots hold the record of a restore too. They cannot be what runs now if this process has seen the history begin, or
+     * if the holds are still those that the restore has left.
+     */
+    private boolean mayBeOfEarlierRestore(Command command) {
+        ClusterState state = getState();
+        if (state == null || keeper.isParked() || awaitsLoggedRestore() || history.getId() != startHistoryId) {
+            return false;
+        }
+        AuditRecord record = state.findCommand(command.getId());
+        return record != null
+                && record.getOutcome().hasHistoryId()
+                && (!state.volumes.isRestoredHoldInPlace() || state.volumes.hasHoldAfterRestore());
     }
 
     private boolean isRecorded(Command command) {
@@ -260,9 +290,15 @@ public final class VolumeCommands {
     }
 
     private void advanceAttempt(VolumeRestorer attempt) {
-        VolumeRestorer.Result result = needsAttempt(attempt.getCommand())
-                ? attempt.advance(listVerifiedNodes())
-                : new VolumeRestorer.Unfinished("another coordinator has gone on");
+        ClusterState state = getState();
+        VolumeRestorer.Result result;
+        if (!needsAttempt(attempt.getCommand())) {
+            result = new VolumeRestorer.Unfinished("another coordinator has gone on");
+        } else if (state != null && state.isRolledBack()) {
+            result = new VolumeRestorer.Refused(VolumeRestores.ROLLBACK_REFUSAL);
+        } else {
+            result = attempt.advance(listVerifiedNodes());
+        }
         if (result == null) {
             return;
         }

@@ -11,6 +11,7 @@ import io.shardfence.protocol.wire.Hold;
 import io.shardfence.protocol.wire.HoldAge;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.ShardStatus;
+import io.shardfence.protocol.wire.StartCommand;
 import io.shardfence.protocol.wire.VolumeSnapshots;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -178,6 +179,10 @@ public final class HoldActions {
         updateHolds(hold -> hold.getMembersUnchanged()
                 ? hold.toBuilder().setMembersUnchanged(false).build()
                 : hold);
+    }
+
+    public static boolean mayRelease(StartCommand start, Hold hold) {
+        return HoldSelection.matchesHold(start, hold);
     }
 
     Outcome start(Command command, CoordinatorAction action) {

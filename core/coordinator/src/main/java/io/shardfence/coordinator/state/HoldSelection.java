@@ -56,7 +56,7 @@ record HoldSelection(List<Hold> holds, @Nullable Outcome refusal) {
                         .build());
     }
 
-    private static boolean matchesHold(StartCommand start, Hold hold) {
+    static boolean matchesHold(StartCommand start, Hold hold) {
         if (!start.getStopId().isEmpty()) {
             return hold.getStopId().equals(start.getStopId());
         }

@@ -9,6 +9,7 @@ import io.shardfence.protocol.wire.LoadDirective;
 import io.shardfence.protocol.wire.LoadMode;
 import io.shardfence.protocol.wire.LoadSource;
 import io.shardfence.protocol.wire.LoadSpec;
+import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.RestoreRecord;
 import io.shardfence.protocol.wire.RestoreStage;
 import java.util.Optional;
@@ -121,12 +122,13 @@ public final class LoadJobActions {
 
     /** Ends the job of a restore whose token a command has replaced. */
     void onRestoreChanged() {
+        failLoadingJob(Outcomes.createRetryable("another command has resumed, abandoned or discarded the restore"));
+    }
+
+    void failLoadingJob(Outcome failure) {
         ActiveJob active = findLoadingJob();
         if (active != null) {
-            active.job = active.job.toBuilder()
-                    .setFailure(
-                            Outcomes.createRetryable("another command has resumed, abandoned or discarded the restore"))
-                    .build();
+            active.job = active.job.toBuilder().setFailure(failure).build();
             state.jobs.endJob(active, JobState.JOB_STATE_FAILED);
         }
     }

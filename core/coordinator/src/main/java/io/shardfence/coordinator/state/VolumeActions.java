@@ -5,6 +5,7 @@ import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.Users;
 import io.shardfence.protocol.VolumeRestores;
+import io.shardfence.protocol.env.VersionRange;
 import io.shardfence.protocol.wire.ClusterHistory;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CoordinatorCheckpoint;
@@ -12,6 +13,7 @@ import io.shardfence.protocol.wire.Hold;
 import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.Outcome;
+import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.protocol.wire.UpdateJobCommand;
 import io.shardfence.protocol.wire.VolumeSnapshots;
@@ -103,6 +105,14 @@ public final class VolumeActions {
         return restoreOutcome.getRemainingHoldsList().stream().anyMatch(hold -> state.holds.hasHold(hold.getStopId()));
     }
 
+    /** Returns whether an operator's hold is younger than the latest restore of volumes, as that of later snapshots would be. */
+    public boolean hasHoldAfterRestore() {
+        List<String> restoredIds = restoreOutcome.getRemainingHoldsList().stream()
+                .map(Hold::getStopId)
+                .toList();
+        return state.getHolds().stream().anyMatch(hold -> !hold.hasJob() && !restoredIds.contains(hold.getStopId()));
+    }
+
     boolean applyAction(WindowAction action) {
         if (action.hasOpenForStop()) {
             return openWindow(action.getOpenForStop(), action.getCoordinatorsSettled());
@@ -178,13 +188,22 @@ public final class VolumeActions {
             outcome.addAllUsers(Users.listNames(state.getTopology().getUserTable()));
         }
         state.repositoryJobs.failJobsOfEarlierHistory();
-        // An abort from after the snapshots is lost with that history, so no job may go on unasked.
+        // An abort from after the snapshots is lost with that history, so no job may go on unasked. A load cannot be
+        // paused.
+        boolean failsLoad = Topologies.getClusterVersion(state.getTopology()) >= VersionRange.VERSION_9;
+        if (failsLoad) {
+            state.loads.failLoadingJob(
+                    Outcomes.createRejected(
+                            "the cluster was restored from volume snapshots, which may have some of the job's rows; repeat its command"));
+        }
         for (Job job : state.getActiveJobs()) {
-            state.jobActions.updateJob(UpdateJobCommand.newBuilder()
+            Outcome pause = state.jobActions.updateJob(UpdateJobCommand.newBuilder()
                     .setJob(job.getId())
                     .setPaused(true)
                     .build());
-            outcome.addPausedJobs(job.getId());
+            if (pause.getStatus() == OutcomeStatus.OUTCOME_STATUS_OK || !failsLoad) {
+                outcome.addPausedJobs(job.getId());
+            }
         }
         Topology.Builder topology = state.getTopology().toBuilder().setHistoryId(history.getId());
         // No chunk moves in a window, so a shard's fence from a later volume is safe to reset. Unmarked volumes may be
@@ -256,7 +275,7 @@ public final class VolumeActions {
         }
     }
 
-    private List<Hold> listWindowHolds() {
+    public List<Hold> listWindowHolds() {
         return isOpen ? state.getHolds().stream().filter(this::isInWindow).toList() : List.of();
     }
 

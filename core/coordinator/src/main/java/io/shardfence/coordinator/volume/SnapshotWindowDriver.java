@@ -5,6 +5,7 @@ import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.context.Proposer;
 import io.shardfence.coordinator.context.QueryTask;
 import io.shardfence.coordinator.context.StopProgress;
+import io.shardfence.coordinator.state.HoldActions;
 import io.shardfence.coordinator.state.VolumeActions;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.wire.AdminReply;
@@ -16,6 +17,7 @@ import io.shardfence.protocol.wire.Hold;
 import io.shardfence.protocol.wire.MarkerReport;
 import io.shardfence.protocol.wire.NodeIds;
 import io.shardfence.protocol.wire.Outcome;
+import io.shardfence.protocol.wire.StartCommand;
 import io.shardfence.protocol.wire.VolumeMessage;
 import io.shardfence.protocol.wire.WindowAction;
 import io.shardfence.protocol.wire.WindowNotice;
@@ -27,11 +29,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's part of a snapshot window. It holds back the OK of a stop for volume snapshots until the nodes have their markers, and
- * that of its start until they have deleted them. A new leader goes on from the log and from the nodes' reports.
+ * that of its start until they have deleted them. Before a start is logged, enough of them must confirm that they still have them. A new leader goes on from the log and from the nodes' reports.
  */
 public final class SnapshotWindowDriver {
     private static final long NOTICE_INTERVAL_MS = 250;
@@ -41,6 +44,8 @@ public final class SnapshotWindowDriver {
 
     /** However old the window is, a new leader gives the nodes this long to answer its own notices. */
     private static final long MIN_REPORT_WAIT_MS = 1_000;
+
+    private static final long SURVEY_INTERVAL_MS = 1_000;
 
     private final LeaderContext context;
     private final Proposer proposer;
@@ -58,6 +63,7 @@ public final class SnapshotWindowDriver {
     /** The window as the log last showed it, and since when. */
     private WindowNotice notice = WindowNotice.getDefaultInstance();
 
+    private MarkerSurvey survey;
     private long noticeTimeMs;
     private long nextNoticeMs;
     private boolean hasChangedGroups;
@@ -67,12 +73,48 @@ public final class SnapshotWindowDriver {
         this.context = context;
         this.proposer = proposer;
         volumes = context.state().volumes;
+        survey = new MarkerSurvey(context);
     }
 
     /** Returns the call to pass on in place of {@code call}. The results for one call are equal. */
     public AdminCall wrapCall(AdminCall call) {
         Command command = call.getRequest().getCommand();
         return command.getStop().getVolumeSnapshots() || command.hasStart() ? new WindowCall(this, call) : call;
+    }
+
+    /**
+     * Returns whether {@code call} is a start that must not be logged yet. The log decides that the volumes fit together unless it has a
+     * problem, so each group first needs a majority that has confirmed its markers since the call arrived. A silent node does not
+     * count, because its disk may have been replaced.
+     */
+    public boolean defersStart(AdminCall call) {
+        Command command = call.getRequest().getCommand();
+        if (!command.hasStart()
+                || !isUsable()
+                || !mayReleaseWindowHold(command.getStart())
+                || context.state().findCommand(command.getId()) != null) {
+            return false;
+        }
+        followWindow();
+        Set<Integer> confirmedNodes = volumes.getMarkedNodes().stream()
+                .filter(node -> survey.hasAnswerSince(node, call.getArrivalMs()))
+                .collect(Collectors.toCollection(TreeSet::new));
+        Optional<String> gaps = findGaps(confirmedNodes);
+        if (gaps.isEmpty()) {
+            return false;
+        }
+        if (survey.getSentMs() < call.getArrivalMs() || context.getNowMs() - survey.getSentMs() >= NOTICE_INTERVAL_MS) {
+            survey.sendRequests(volumes.getMarkedNodes());
+        }
+        long waitMs = context.getNowMs() - Math.max(call.getArrivalMs(), noticeTimeMs);
+        if (volumes.getMarkedNodes().stream()
+                .noneMatch(node -> !confirmedNodes.contains(node) && mayAnswer(node, waitMs))) {
+            proposeAction(WindowAction.newBuilder()
+                    .setProblem(
+                            "nodes are down or replicas were rebuilt, which leaves no majority of confirmed volumes in "
+                                    + gaps.get()));
+        }
+        return true;
     }
 
     /** Forgets a call that has timed out, and returns what it was waiting for, if this class held it. */
@@ -94,9 +136,9 @@ public final class SnapshotWindowDriver {
         if (report.getVerdictId() != 0) {
             return;
         }
-        long markerWindowId = report.getMarker().getWindowId();
-        if (notice.getOpen() && markerWindowId == notice.getWindowId()) {
-            List<Integer> groups = report.getMarker().getIntactGroupsList();
+        boolean isOfOpenWindow = notice.getOpen() && report.getMarker().getWindowId() == notice.getWindowId();
+        if (survey.recordAnswer(node, report) || isOfOpenWindow) {
+            List<Integer> groups = isOfOpenWindow ? report.getMarker().getIntactGroupsList() : List.of();
             hasChangedGroups |= !groups.equals(intactGroups.put(node, groups));
         } else if (report.hasMarker()) {
             // The node may have written it on the notice of a deposed leader. It is of no window that is open.
@@ -117,6 +159,11 @@ public final class SnapshotWindowDriver {
         if (context.getNowMs() >= nextNoticeMs) {
             nextNoticeMs = context.getNowMs() + NOTICE_INTERVAL_MS;
             listAwaitedNodes().forEach(node -> sendNotice(node, notice));
+        }
+        if (isUsable() && context.getNowMs() - survey.getSentMs() >= SURVEY_INTERVAL_MS) {
+            survey.sendRequests(volumes.getMarkedNodes().stream()
+                    .filter(context.liveness()::isAlive)
+                    .toList());
         }
         if (!clearedNodes.isEmpty()) {
             proposeAction(
@@ -140,9 +187,30 @@ public final class SnapshotWindowDriver {
                     .build();
             noticeTimeMs = context.getNowMs();
             nextNoticeMs = 0;
+            survey = new MarkerSurvey(context);
             intactGroups.clear();
             clearedNodes.clear();
         }
+    }
+
+    /** Returns whether a window is ready, and the log has nothing against its volumes. */
+    private boolean isUsable() {
+        return !volumes.getMarkedNodes().isEmpty()
+                && !volumes.hasProblem()
+                && !context.state().isRolledBack();
+    }
+
+    private boolean mayReleaseWindowHold(StartCommand start) {
+        return volumes.listWindowHolds().stream().anyMatch(hold -> HoldActions.mayRelease(start, hold));
+    }
+
+    /** Every coordinator times a node's absence, so the wait for a dead one ends although the leader changes. */
+    private boolean mayAnswer(int node, long waitMs) {
+        long timeoutMs = STRAGGLER_TIMEOUT_US / 1_000;
+        return waitMs < MIN_REPORT_WAIT_MS
+                || (waitMs < timeoutMs
+                        && (context.liveness().isWorking(node)
+                                || context.liveness().getUnsteadyMs(node) < timeoutMs));
     }
 
     /** Until the window is ready every node gets notices, because each lets it add the replicas that have recovered meanwhile. */

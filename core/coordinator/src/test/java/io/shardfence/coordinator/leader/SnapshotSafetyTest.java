@@ -13,11 +13,13 @@ import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CommandReply;
 import io.shardfence.protocol.wire.Hold;
 import io.shardfence.protocol.wire.OutcomeQuery;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A stop's reply, its outcome and its hold in the status agree. Shards 2 to 4 are the witnesses, and no fake server writes a marker. */
 class SnapshotSafetyTest {
@@ -106,6 +108,18 @@ class SnapshotSafetyTest {
         assertThat(cluster.runCommand(stop).getSafeToSnapshot()).isTrue();
         assertThat(readOutcome(stop).getSafeToSnapshot()).isTrue();
         assertThat(readHold().hasUnsafeReason()).isFalse();
+    }
+
+    /** A plain start compares this age with its own. */
+    @ParameterizedTest
+    @ValueSource(ints = {-1, 1})
+    void ageOfAHoldIgnoresAStepOfTheClocks(int stepHours) {
+        cluster.runSuccessfully(Commands.createStop(STOP_ID));
+        List.of(1, 2, 3).forEach(node -> cluster.setWallClockOffset(node, Duration.ofHours(stepHours)));
+
+        cluster.scheduler.runFor(20_000);
+
+        assertThat(readHold().getAgeUs()).isBetween(20_000_000L, 21_000_000L);
     }
 
     private void freezeChunksOfSilentShard() {

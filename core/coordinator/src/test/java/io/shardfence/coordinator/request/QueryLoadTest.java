@@ -123,7 +123,9 @@ class QueryLoadTest {
         assertThat(outcome.getSerializedSize()).isLessThan(80 << 10);
         assertThat(outcome.getRemainingHoldsList())
                 .hasSize(holdCount)
-                .isEqualTo(cluster.getStatus().getHoldsList());
+                .isEqualTo(cluster.getStatus().getHoldsList().stream()
+                        .map(hold -> hold.toBuilder().clearAgeUs().build())
+                        .toList());
         assertThat(outcome.getRemainingHolds(1).getReason()).hasSize(1_024);
     }
 

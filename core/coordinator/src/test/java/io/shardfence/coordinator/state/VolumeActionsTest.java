@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.coordinator.fixture.StateScript;
 import io.shardfence.fakes.Commands;
+import io.shardfence.protocol.env.VersionRange;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CoordinatorAction;
+import io.shardfence.protocol.wire.JobState;
+import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -41,6 +44,25 @@ class VolumeActionsTest {
         assertThat(script.runForStatus(restore.build())).isEqualTo(OutcomeStatus.OUTCOME_STATUS_OK);
 
         assertThat(listCopyIds()).hasSize(earlierIds.size() - 1).doesNotContainAnyElementsOf(earlierIds);
+    }
+
+    @Test
+    void restoreFailsAnImportInsteadOfCallingItPaused() {
+        CoordinatorAction.Builder upgrade =
+                CommandActions.createAction(Commands.createUpgradeFinalization("upgrade")).toBuilder();
+        upgrade.getUpgradeCheckBuilder().setTargetVersion(VersionRange.VERSION_9);
+        script.applyAction(upgrade);
+        Command.Builder begin = Command.newBuilder().setId("import");
+        begin.getBeginRepositoryJobBuilder().getImportBuilder().setLoadId(1);
+        assertThat(script.runForStatus(begin.build())).isEqualTo(OutcomeStatus.OUTCOME_STATUS_OK);
+        Command.Builder restore = Commands.createVolumeRestore("restore", false).toBuilder();
+        restore.getVolumeRestoreBuilder().getHistoryBuilder().setId(7).setWindowId(openWindow());
+
+        Outcome outcome = script.runCommand(restore.build()).getOutcome();
+
+        assertThat(outcome.getPausedJobsList()).isEmpty();
+        assertThat(script.state.findJob("import").getState()).isEqualTo(JobState.JOB_STATE_FAILED);
+        assertThat(script.state.loads.barsMoves()).isFalse();
     }
 
     private long openWindow() {

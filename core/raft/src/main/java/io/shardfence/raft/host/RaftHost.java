@@ -165,6 +165,12 @@ public final class RaftHost {
         return replica != null && replica.state.initialized && !replica.snapshotReceiver.needsSnapshot();
     }
 
+    /** Returns how often this process has begun to rebuild its replica of {@code group}. */
+    public int getRebuildCount(int group) {
+        RaftGroup replica = replicas.get(group);
+        return replica == null ? 0 : replica.snapshotReceiver.getRebuildCount();
+    }
+
     /** Returns the groups whose replica has a state, and every entry that it has ever acknowledged. */
     public List<Integer> listIntactGroups() {
         return replicas.values().stream()

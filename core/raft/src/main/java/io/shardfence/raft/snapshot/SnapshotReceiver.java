@@ -61,6 +61,7 @@ public final class SnapshotReceiver implements RebuildProgress {
     private int silentSource;
     private long silentSourceExpiryMs = Long.MIN_VALUE;
     private long requestStartMs;
+    private int rebuildCount;
     private long lastHeardMs;
     private long priorityEndMs = Long.MIN_VALUE;
     private long nextRequestMs = Long.MIN_VALUE;
@@ -431,7 +432,13 @@ public final class SnapshotReceiver implements RebuildProgress {
         }
     }
 
+    /** Returns how often this process has begun to replace the replica's state. */
+    public int getRebuildCount() {
+        return rebuildCount;
+    }
+
     private void startReceiving() {
+        rebuildCount++;
         phase = Phase.RECEIVING;
         snapshot = new IncomingSnapshot(record, group, host, spaceCheck, this::installSnapshot);
         snapshot.onTick();

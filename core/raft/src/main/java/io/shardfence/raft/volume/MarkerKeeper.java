@@ -20,8 +20,10 @@ import io.shardfence.protocol.wire.WindowNotice;
 import io.shardfence.raft.DiskTrust;
 import io.shardfence.raft.host.RaftHost;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +52,9 @@ public final class MarkerKeeper {
     private final Supplier<Topology> topology;
     private final Supplier<List<Integer>> coordinators;
     private final boolean isCoordinator;
+
+    /** By group, its rebuilds before it was last added to a marker. A rebuild can begin and end between two ticks. */
+    private final Map<Integer, Integer> markedRebuildCounts = new TreeMap<>();
 
     /** What the file durably holds. */
     private @Nullable VolumeMarker marker;
@@ -211,6 +216,7 @@ public final class MarkerKeeper {
 
     private VolumeMarker createMarker(long windowId) {
         Set<Integer> groups = new TreeSet<>(raftHost.listIntactGroups());
+        groups.forEach(group -> markedRebuildCounts.put(group, raftHost.getRebuildCount(group)));
         if (marker != null && marker.getWindowId() == windowId) {
             groups.addAll(marker.getIntactGroupsList());
         }
@@ -249,12 +255,12 @@ public final class MarkerKeeper {
     }
 
     private void onRestoreRequest(int peer, RestoreRequest request) {
-        VolumeMarker accepted = marker;
+        VolumeMarker accepted = marker != null && isRunningOn(marker) ? removeRebuiltGroups(marker) : marker;
         boolean isFree = marker == null
                 || (!marker.getOutdated() && !marker.hasRestore() && marker.getHistoryId() == history.getId());
         if (request.hasRestore() && isFree) {
             // The operator vouches for an unmarked volume, so each of its replicas counts.
-            accepted = (marker == null ? createMarker(0) : marker)
+            accepted = (accepted == null ? createMarker(0) : accepted)
                     .toBuilder().setRestore(request.getRestore()).build();
             acceptTimeMs = env.scheduler().getNowMs();
         }
@@ -317,7 +323,7 @@ public final class MarkerKeeper {
             }
             return;
         }
-        if (!isParked() && own.getHistoryId() == history.getId()) {
+        if (isRunningOn(own)) {
             saveMarker(removeRebuiltGroups(own), () -> {});
         }
         if (env.scheduler().getNowMs() >= nextReportMs) {
@@ -326,12 +332,17 @@ public final class MarkerKeeper {
         }
     }
 
+    private boolean isRunningOn(VolumeMarker own) {
+        return !isParked() && own.getHistoryId() == history.getId();
+    }
+
     /** A replica that is rebuilt in the window may have a state that no other volume can supply. */
     private VolumeMarker removeRebuiltGroups(VolumeMarker own) {
         return own.toBuilder()
                 .clearIntactGroups()
                 .addAllIntactGroups(own.getIntactGroupsList().stream()
-                        .filter(raftHost::hasReplicaState)
+                        .filter(group -> raftHost.hasReplicaState(group)
+                                && raftHost.getRebuildCount(group) == markedRebuildCounts.getOrDefault(group, 0))
                         .toList())
                 .build();
     }

@@ -232,12 +232,30 @@ class AdminClientTest {
     void startReleasesOnlyTheHoldsThatItRead() throws IOException {
         Reply status = new Reply(
                 200,
-                "{\"holds\":[{\"name\":\"default\",\"stop_id\":\"mine\"},{\"name\":\"other\",\"stop_id\":\"theirs\"}]}");
+                "{\"holds\":[{\"name\":\"default\",\"stop_id\":\"mine\",\"age_us\":3600000000},{\"name\":\"other\",\"stop_id\":\"theirs\"}]}");
         startCoordinator(0, request -> request.path().equals("/v1/status") ? status : OK);
 
         admin.start("a", Defaults.HOLD_NAME);
 
         assertThat(requests.get(1).body()).containsEntry("observed_holds", Map.of("stop_ids", List.of("mine")));
+    }
+
+    /** The later hold is placed when the first read arrives, and so after the start has begun. */
+    @Test
+    void delayedStartDoesNotNameAHoldThatIsYoungerThanItself() throws IOException {
+        startCoordinator(0, request -> {
+            if (!request.path().equals("/v1/status")) {
+                return OK;
+            }
+            return requests.size() == 1
+                    ? NO_LEADER
+                    : new Reply(200, "{\"holds\":[{\"name\":\"default\",\"stop_id\":\"later\",\"age_us\":1}]}");
+        });
+
+        admin.start("a");
+
+        assertThat(requests.get(requests.size() - 1).body())
+                .containsEntry("observed_holds", Map.of("stop_ids", List.of()));
     }
 
     @Test
