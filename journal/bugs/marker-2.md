@@ -102,3 +102,5 @@ So w must fail in A, and so must each later conflicting write that can have been
 
 `CloseDetectorTest.halfClosedBacklogThatArrivesAsASlowStreamIsNotConfirmed` is run B, with the 4 MB that Linux allows by default. It delivers 2 kB each millisecond. With the same rate in bursts 5 or 10 ms apart, the writes after a stall were confirmed:
 one interval then has less than 16 KiB, which counts as the network's delay.
+
+[known-2](known-2.md) has since chosen the error wherever the router has caused the delay, also with a byte to withhold or with less than 16 KiB in an interval.

@@ -27,7 +27,7 @@ leader has owned the key since T, and no write of the key has entered the log si
 | Does `WATCH` wait for the writes in flight? | No. T is just before the oldest unapplied write of the shard. | The first plan was to wait in the key's queue. An earlier time needs no waiting, and fails the watch only if that key has such a write, which then does follow the `WATCH`. |
 | Which time of a write counts? | When it entered the log | It can wait for a confirmation from before T until after the `GET`. |
 | Who answers a failed watch? | The log | The conflict may be the transaction's own earlier attempt. The entry finds that attempt's record, or records the failure, so that a delayed attempt cannot apply after the null reply. It costs a commit for each failure. |
-| What does `EXEC` without `WATCH` do? | It is refused | Lettuce and ioredis replay unanswered commands on a new connection. |
+| What does `EXEC` without `WATCH` do? | It is refused | Lettuce and ioredis replay unanswered commands on a new connection. A replay that begins after `MULTI` is [resp-9](../bugs/resp-9.md). |
 
 A router also refuses an `EXEC` that arrived before the reply to its `WATCH` was sent. That catches most clients that pipeline both, but the network can delay a part of a pipeline. The guarantee is for a client that waits.
 

@@ -30,6 +30,10 @@ import org.jspecify.annotations.Nullable;
  *   <li>The router keeps up with a stream that is slower than a link, so only the network can delay a close.
  * </ul>
  *
+ * <p>The last two, and a socket that stays nearly empty, do not rule out a closed socket on a slow link: it sends its backlog like a
+ * live stream, and after a half-close it accepts output. That is accepted while only the network can have delayed the close. Once the
+ * router has, only the second proof counts, and input that is too slow for the backlog of any supported link.
+ *
  * <p>Only the end of an interval counts, and intervals do not overlap: a sender in TCP's slow start leaves the socket empty for
  * most of each round trip, so more frequent checks would miss a backlog.
  *
@@ -48,6 +52,9 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
 
     /** About 260 Mbit/s. Faster input may be a paced backlog, until it exceeds MAX_SEND_BUFFER_BYTES. */
     private static final int MIN_BACKLOG_BYTES_PER_MS = 32 << 10;
+
+    /** 10 Mbit/s. A backlog that arrives more slowly counts as delayed by the network. */
+    private static final int MIN_LINK_BYTES_PER_MS = 1_250;
 
     private static final int INTERVAL_ROUND_TRIPS = 3;
     /** In its first interval, a sender in slow start can deliver less than MAX_STREAM_BYTES. */
@@ -87,6 +94,21 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
     private long lastEmptyNs;
     /** A close that the router's own lag may have delayed lies before this offset of the input. */
     private long laggedCloseOffset;
+    /** The same for a stall of the event loop alone. A long round trip counts as a lag too, but is the network's delay. */
+    private long stalledCloseOffset;
+    /** The same for the times at which the connection did not read. */
+    private long unreadCloseOffset;
+
+    /** How long reading has been off since {@link #lastEmptyNs}, as of {@link #readingCheckNs}. */
+    private long unreadNs;
+
+    private long readingCheckNs;
+    private boolean wasReading = true;
+
+    /** The length and the input of the latest consecutive intervals in which the socket stayed nearly empty. */
+    private long quietMs;
+
+    private long quietBytes;
 
     /** How long the router has polled the socket while a proof was needed. A stall of any length counts as 1 ms. */
     private long pollingMs;
@@ -186,7 +208,7 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
     void suspectClose() {
         suspicionCount++;
         if (!closed && !caller.isProvisionallyAbandoned()) {
-            lastEmptyNs = getNowNs();
+            recordEmptySocket();
             abandonProvisionally(abandonments.get());
         }
     }
@@ -196,6 +218,7 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
         if (!caller.isProvisionallyAbandoned()) {
             return;
         }
+        countUnreadTime();
         if (!checkScheduled) {
             startProof();
         }
@@ -313,15 +336,17 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
 
     /** The last poll has shown how the client's kernel reacted to all that the router had done before {@code start}. */
     private void checkDisjointInterval(CheckStart start, CheckStart lastPollStart) {
-        if (hasStayedEmpty(start)) {
+        if (!hasStayedEmpty(start)) {
+            resetQuietIntervals();
+        } else if (!mayHideDelayedClose() || addQuietInterval(start)) {
             withdrawAbandonment();
             return;
         }
         boolean isSocketEmpty = hasStayedEmpty(lastPollStart) && !hasReadBacklog(lastPollStart);
         if (isSocketEmpty) {
-            lastEmptyNs = getNowNs();
+            recordEmptySocket();
         }
-        boolean keepsUp = isSocketEmpty && readBytes > laggedCloseOffset;
+        boolean keepsUp = isSocketEmpty && readBytes > laggedCloseOffset && !mayHideDelayedClose();
         for (PendingProof proof : pendingProofs) {
             if (start.follows(proof) && start.isReading()) {
                 isStreaming = true;
@@ -345,6 +370,56 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
         if (monitor.hasLagged() || getNowNs() - lastEmptyNs >= TimeUnit.MILLISECONDS.toNanos(LoopMonitor.MIN_LAG_MS)) {
             laggedCloseOffset = getCloseOffset();
         }
+        if (monitor.hasRecentStall()) {
+            stalledCloseOffset = getCloseOffset();
+        }
+        countUnreadTime();
+        if (unreadNs >= TimeUnit.MILLISECONDS.toNanos(LoopMonitor.MIN_LAG_MS)) {
+            unreadCloseOffset = getCloseOffset();
+        }
+    }
+
+    private void countUnreadTime() {
+        long nowNs = getNowNs();
+        unreadNs += wasReading ? 0 : nowNs - readingCheckNs;
+        readingCheckNs = nowNs;
+        wasReading = channel.config().isAutoRead();
+    }
+
+    private void recordEmptySocket() {
+        countUnreadTime();
+        lastEmptyNs = readingCheckNs;
+        unreadNs = 0;
+    }
+
+    /**
+     * Returns whether a close that this router has delayed may still be unread. A connection without memory to read on is exempt from
+     * its own backpressure: each write that failed would stop its reading again, so none would ever get a proof.
+     */
+    private boolean mayHideDelayedClose() {
+        return readBytes < stalledCloseOffset
+                || (readBytes < unreadCloseOffset && channel.config().isAutoRead());
+    }
+
+    /**
+     * Returns whether the quiet intervals have delivered less than half of what the slowest link would have. A sender that paces its
+     * backlog is silent for up to two segments, which take 105 ms on such a link if they have the 64 KiB of a loopback device.
+     */
+    private boolean addQuietInterval(CheckStart start) {
+        TcpState state = tcpStateReader.apply(channel);
+        quietMs += getIntervalMs(state);
+        quietBytes += readBytes - start.readBytes();
+        if (quietMs < getIntervalMs(state) + 2L * state.inputSegmentBytes() / MIN_LINK_BYTES_PER_MS) {
+            return false;
+        }
+        boolean isBelowLinkRate = quietBytes < quietMs * MIN_LINK_BYTES_PER_MS / 2;
+        resetQuietIntervals();
+        return isBelowLinkRate;
+    }
+
+    private void resetQuietIntervals() {
+        quietMs = 0;
+        quietBytes = 0;
     }
 
     private boolean isLiveStream(PendingProof proof, CheckStart start) {
@@ -371,7 +446,7 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
         // A half-closed socket accepts output, so the input goes first while there is more to read.
         boolean isReadingBacklog =
                 channel.config().isAutoRead() && (mayBePaced(proof, start) || hasReadBacklog(lastPollStart));
-        return readBytes > proof.closeOffset || (hasOutput && !isReadingBacklog);
+        return readBytes > proof.closeOffset || (hasOutput && !isReadingBacklog && !mayHideDelayedClose());
     }
 
     /** A short poll after a long one may have read only the remainder of a receive window. See journal/bugs/window-remainder.md. */
@@ -397,6 +472,9 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
         caller.withdrawAbandonment();
         isStreaming = false;
         laggedCloseOffset = 0;
+        stalledCloseOffset = 0;
+        unreadCloseOffset = 0;
+        resetQuietIntervals();
         if (hasBacklog || needsProof()) {
             hasBacklog = false;
             finishAllProofs();

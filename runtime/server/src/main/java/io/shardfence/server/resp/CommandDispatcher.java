@@ -8,16 +8,20 @@ final class CommandDispatcher {
     private final ServerInfo info;
     private final Handshake handshake;
     private final TransactionCommands transaction;
+    private final ReplayCheck replayCheck;
 
-    CommandDispatcher(RouterContext router, Handshake handshake, TransactionCommands transaction) {
+    CommandDispatcher(
+            RouterContext router, Handshake handshake, TransactionCommands transaction, ReplayCheck replayCheck) {
         this.keyspace = router.keyspace();
         this.info = router.info();
         this.handshake = handshake;
         this.transaction = transaction;
+        this.replayCheck = replayCheck;
     }
 
     Execution dispatchCommand(String name, Request.Command command) {
         info.recordCommand();
+        replayCheck.recordCommand(name, command);
         Reply refusal = handshake.findRefusal(name);
         if (!handshake.isAuthenticated() && !name.equals("AUTH") && !name.equals("HELLO")) {
             return Execution.createImmediate(Handshake.AUTH_REQUIRED);
@@ -36,7 +40,10 @@ final class CommandDispatcher {
     private Execution parseCommand(String name, Request.Command command) {
         ParsedCommand parsed = DataCommands.parseCommand(name, command);
         if (parsed != null) {
-            return parsed.createExecution();
+            return replayCheck.guardCommand(parsed, () -> {
+                var unused = transaction.runMulti();
+                return transaction.queueCommand(command, parsed);
+            });
         }
         return switch (name) {
             case "SCAN" -> ScanExecution.parseScan(keyspace, command);

@@ -48,6 +48,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     private final ConnectionMemory memory;
     private final CommandDispatcher dispatcher;
     private final TransactionCommands transaction;
+    private final ReplayCheck replayCheck;
     private final RequestParser parser;
     private final OperationWindow window;
     private final ReplyQueue replies;
@@ -72,6 +73,8 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     private boolean abandoned;
     /** No further command is parsed, and the channel closes once the replies are sent. */
     private boolean closing;
+    /** The connection begins closing once it is outside a transaction. */
+    private boolean draining;
 
     private record StartingCommand(Execution execution, Consumer<Reply> slot) {}
 
@@ -106,7 +109,8 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         this.memory = new ConnectionMemory(router, turnTrigger, this::abortConnection);
         this.history = new InputHistory(router.monitor());
         this.transaction = new TransactionCommands(history, memory);
-        this.dispatcher = new CommandDispatcher(router, handshake, transaction);
+        this.replayCheck = new ReplayCheck(channel.eventLoop(), router.monitor(), () -> input, turnTrigger);
+        this.dispatcher = new CommandDispatcher(router, handshake, transaction, replayCheck);
         this.parser = new RequestParser(memory);
         this.outageClock = new OutageClock(router.monitor());
         this.window =
@@ -117,10 +121,18 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         this.closeDetector = new CloseDetector(channel, router, replies, caller, this::prepareAbandonment, turnTrigger);
     }
 
-    /** Answers the commands that have started, and then closes. */
+    /**
+     * Serves an open transaction to its end, answers the commands that have started, and then closes. A client that reconnects by itself
+     * would send the rest of that transaction as plain writes, or watch only its later keys.
+     */
     void closeGracefully() {
-        closing = true;
+        draining = true;
+        closeIfDrained();
         turnTrigger.run();
+    }
+
+    private void closeIfDrained() {
+        closing |= draining && !transaction.isOpen() && !replayCheck.isUndecided();
     }
 
     @Override
@@ -302,6 +314,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
             // A closing connection reads and discards, because unread input would turn the close into a reset.
             setReading(closing
                     || shouldReadAhead()
+                    || replayCheck.needsInput()
                     || (!readDelayed && ((needsInput && unpolledBytes < MAX_READ_BYTES) || !input.isReadable())));
         }
         writeReplies();
@@ -342,6 +355,8 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     /** Returns whether it stopped for lack of input. */
     private boolean startCommands() {
         int commandCount = 0;
+        // A WATCH that has failed ends its watch.
+        closeIfDrained();
         while (advanceStartingCommand() && !closing && hasCapacity()) {
             if (commandCount++ == MAX_TURN_COMMAND_COUNT) {
                 turnTrigger.run();
@@ -359,6 +374,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
             outageClock.recordCommand(input.readableBytes());
             history.recordCommand(input.readableBytes());
             Execution execution = createExecution(request);
+            closeIfDrained();
             startingCommand = new StartingCommand(
                     execution, replies.reserveSlot(handshake.getProtocol(), parser.takeReservedBytes()));
         }

@@ -11,6 +11,7 @@ import java.nio.ByteOrder;
  *
  * @param hasUnacknowledgedOutput the kernel has sent output that the client has not acknowledged
  * @param hasUnsentOutput the kernel holds output that it has not sent, as when the client's receive window is closed
+ * @param inputSegmentBytes the kernel's estimate of the largest segment that the client sends, or 0 if unknown
  */
 record TcpState(
         boolean isEstablished,
@@ -18,11 +19,13 @@ record TcpState(
         boolean hasUnacknowledgedOutput,
         boolean hasUnsentOutput,
         long outputAgeMs,
-        long acknowledgmentAgeMs) {
+        long acknowledgmentAgeMs,
+        int inputSegmentBytes) {
     private static final int TCP_ESTABLISHED = 1;
 
     // The offsets in Linux's struct tcp_info. Netty's EpollTcpInfo lacks tcpi_notsent_bytes.
     private static final int STATE_OFFSET = 0;
+    private static final int RCV_MSS_OFFSET = 20;
     private static final int UNACKED_OFFSET = 24;
     private static final int LAST_DATA_SENT_OFFSET = 44;
     private static final int LAST_ACK_RECV_OFFSET = 56;
@@ -41,8 +44,9 @@ record TcpState(
                     info.getInt(UNACKED_OFFSET) != 0,
                     info.getInt(NOTSENT_BYTES_OFFSET) != 0,
                     Integer.toUnsignedLong(info.getInt(LAST_DATA_SENT_OFFSET)),
-                    Integer.toUnsignedLong(info.getInt(LAST_ACK_RECV_OFFSET)));
+                    Integer.toUnsignedLong(info.getInt(LAST_ACK_RECV_OFFSET)),
+                    info.getInt(RCV_MSS_OFFSET));
         }
-        return new TcpState(channel.isActive(), 0, false, false, Long.MAX_VALUE, Long.MAX_VALUE);
+        return new TcpState(channel.isActive(), 0, false, false, Long.MAX_VALUE, Long.MAX_VALUE, 0);
     }
 }

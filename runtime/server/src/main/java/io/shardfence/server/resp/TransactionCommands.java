@@ -71,6 +71,11 @@ final class TransactionCommands {
         return queue != null;
     }
 
+    /** Returns whether the connection has state that its client would miss on a new one. */
+    boolean isOpen() {
+        return watch != null || queue != null;
+    }
+
     Execution parseWatch(Request.Command command) {
         ParsedCommand parsed = DataCommands.parseWatch(command);
         if (!(parsed instanceof RowCommand rows)) {

@@ -128,6 +128,7 @@ final class TestConnection {
                         false,
                         false,
                         Long.MAX_VALUE,
-                        Long.MAX_VALUE);
+                        Long.MAX_VALUE,
+                        0);
     }
 }

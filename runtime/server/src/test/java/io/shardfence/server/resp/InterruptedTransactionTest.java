@@ -1,0 +1,97 @@
+package io.shardfence.server.resp;
+
+import static io.shardfence.server.resp.TestConnection.encodeCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardfence.fakes.KnownBugs;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A client that reconnects by itself sends the unanswered rest of its transaction on a new connection. */
+class InterruptedTransactionTest {
+    private static final String WRITE = encodeCommand("SET", "{tag}key", "value");
+
+    private final TestConnection connection = new TestConnection(1, null);
+
+    @AfterEach
+    void releaseBuffers() {
+        connection.channel.finishAndReleaseAll();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5})
+    void shutdownServesAnOpenTransactionToItsEndAndNoFurther(int answeredCount) {
+        List<String> commands = List.of("WATCH {tag}key\n", "GET {tag}key\n", "WATCH {tag}other\n", "MULTI\n", WRITE);
+        commands.subList(0, answeredCount).forEach(connection::exchangeBytes);
+
+        connection.server.drainConnections(() -> {});
+        connection.runLoop(100);
+        commands.subList(answeredCount, commands.size()).forEach(connection::exchangeBytes);
+
+        assertThat(connection.exchangeBytes("EXEC\nWATCH {tag}key\n")).isEqualTo("*1\r\n+OK\r\n");
+        assertThat(connection.channel.isOpen()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UNWATCH\n", "MULTI\nDISCARD\n"})
+    void shutdownClosesAConnectionThatGivesUpItsTransaction(String commands) {
+        connection.runCommand("WATCH", "key");
+        connection.server.drainConnections(() -> {});
+
+        assertThat(connection.exchangeBytes(commands)).endsWith("+OK\r\n");
+        assertThat(connection.channel.isOpen()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restOfATransactionFromLettuceHasNoEffect(boolean isDraining) {
+        introduceLettuce();
+
+        String output = connection.exchangeBytes(encodeCommand("GET", "{tag}key") + WRITE);
+        if (isDraining) {
+            connection.server.drainConnections(() -> {});
+        }
+        for (String command : List.of(encodeCommand("SET", "{tag}other", "MULTI"), encodeCommand("EXEC"))) {
+            connection.runLoop(ReplayCheck.WAIT_MS / 4);
+            assertThat(connection.channel.config().isAutoRead()).isTrue();
+            connection.sendBytes(command);
+        }
+        connection.runLoop(ReplayCheck.WAIT_MS);
+
+        assertThat(output + connection.readReplies()).startsWith("$-1\r\n+QUEUED\r\n+QUEUED\r\n-EXECABORT");
+        assertThat(connection.keyspace.rows).isEmpty();
+    }
+
+    /** A whole transaction, an incomplete command, or input that is no command may follow it. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"", "*1\r\n$5\r\nMULTI\r\n*1\r\n$4\r\nEXEC\r\n", "*1\r\n$4\r\nEX", "*99999999999\r\n", "\n"})
+    void onlyTheFirstPlainWriteOfLettuceWaits(String nextInput) {
+        introduceLettuce();
+
+        assertThat(connection.exchangeBytes(WRITE + WRITE + nextInput)).isEmpty();
+        connection.runLoop(ReplayCheck.WAIT_MS + 1);
+
+        assertThat(connection.readReplies()).startsWith("+OK\r\n+OK\r\n");
+    }
+
+    /** Until the EXEC, the router receives exactly what a client with one plain write sends. */
+    @Test
+    void restWhoseExecComesLateHasNoEffect() {
+        introduceLettuce();
+
+        connection.sendBytes(WRITE);
+        connection.runLoop(Keyspace.TIMEOUT_MS);
+        connection.runCommand("EXEC");
+
+        KnownBugs.expectFailure(
+                "resp-9", () -> assertThat(connection.keyspace.rows).isEmpty());
+    }
+
+    private void introduceLettuce() {
+        connection.runCommand("CLIENT", "SETINFO", "lib-name", "Lettuce(spring-data-redis_v3)");
+    }
+}
