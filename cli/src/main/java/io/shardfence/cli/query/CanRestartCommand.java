@@ -12,7 +12,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "can-restart",
         description =
-                "Probe every replica. Exit 0 only if every group keeps a usable quorum without the nodes, else 3.")
+                "Probe every replica. Exit 0 only if every group keeps a usable quorum, and every backup its cut, without the nodes, else 3.")
 public final class CanRestartCommand extends CheckCommand {
     private static final long POLL_INTERVAL_MS = 250;
 

@@ -1,6 +1,7 @@
 package io.shardfence.coordinator.placement;
 
 import io.shardfence.coordinator.context.LeaderContext;
+import io.shardfence.coordinator.context.PendingCuts;
 import io.shardfence.coordinator.context.ServerStates;
 import io.shardfence.coordinator.move.ShardLoads;
 import io.shardfence.coordinator.move.WaitReasons;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps a current {@link ReplicaPlan}, and withholds its optional changes under a hold. See journal/decisions/replica-repair.md. */
+/** Keeps a current {@link ReplicaPlan}, and withholds its optional changes under a hold, and those that would cost a backup its cut. See journal/decisions/replica-repair.md. */
 public final class ReplicaRepair {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaRepair.class);
 
@@ -71,24 +72,25 @@ public final class ReplicaRepair {
     /** Returns the shards whose placement should change now. */
     List<ShardInfo> planChanges() {
         ReplicaPlan plan = advancePlan();
-        if (plan == null || plan.getChanges().isEmpty() || isWithheld(plan)) {
+        List<ShardInfo> changes = listDueChanges(plan);
+        if (plan == null || changes.isEmpty()) {
             return List.of();
         }
         if (!stillFits(plan)) {
             expiryMs = context.getNowMs();
             return List.of();
         }
-        if (!plan.isOptional() && plan.getChanges().stream().anyMatch(Topologies::isChangingReplicas)) {
+        if (!plan.isOptional() && changes.stream().anyMatch(Topologies::isChangingReplicas)) {
             context.hitProbe(CoordinatorProbe.REPLICA_REPLACED);
             LOG.info(
                     "rebuilding replicas of {} shards: term={} lost_nodes={} leaving_nodes={} unreachable_nodes_by_shard={}",
-                    plan.getChanges().size(),
+                    changes.size(),
                     context.term(),
                     plan.getInputs().servers().lost(),
                     plan.getInputs().servers().leaving(),
                     plan.getInputs().unreachableServersByShard());
         }
-        return plan.getChanges();
+        return changes;
     }
 
     /** Keeps chunk moves from taking the room of proposed replicas. The result releases it. */
@@ -118,7 +120,7 @@ public final class ReplicaRepair {
 
     public List<String> describePendingWork() {
         ReplicaPlan plan = advancePlan();
-        List<ShardInfo> changes = plan == null || isWithheld(plan) ? List.of() : plan.getChanges();
+        List<ShardInfo> changes = listDueChanges(plan);
         List<String> work = new ArrayList<>();
         long shardCount = Stream.concat(
                         listChangingShards().filter(shard -> !shard.getChangePaused()), changes.stream())
@@ -158,6 +160,10 @@ public final class ReplicaRepair {
                             ? WaitReasons.HOLDS
                             : "earlier moves of chunks or replicas"));
         }
+        plan.getChanges().stream()
+                .flatMap(change -> findBlockingBackup(plan, change).stream())
+                .findFirst()
+                .ifPresent(job -> work.add("replica moves wait for the uploads of backup job " + job.getId()));
         plan.getBlockers().stream()
                 .limit(MAX_DESCRIPTION_COUNT)
                 .map(blocker -> context.state().holds.isHeld() && blocker.startsWith(ReplicaPlanner.NEEDS_CHUNK_MOVES)
@@ -187,6 +193,28 @@ public final class ReplicaRepair {
                                         + 999)
                                 / 1000
                         + " s unless it returns");
+    }
+
+    private List<ShardInfo> listDueChanges(@Nullable ReplicaPlan plan) {
+        return plan == null || isWithheld(plan)
+                ? List.of()
+                : plan.getChanges().stream()
+                        .filter(change -> findBlockingBackup(plan, change).isEmpty())
+                        .toList();
+    }
+
+    /**
+     * Returns a backup that would lose its cut with the replicas that {@code change} replaces. While any repair is due nothing waits,
+     * because a plan has only so many changes.
+     */
+    private Optional<ActiveJob> findBlockingBackup(ReplicaPlan plan, ShardInfo change) {
+        List<Integer> replaced = Topologies.listReplacedReplicas(change);
+        ReplicaPlan.Inputs inputs = plan.getInputs();
+        return plan.isOptional()
+                        || (inputs.servers().lost().isEmpty()
+                                && inputs.unreachableServersByShard().isEmpty())
+                ? PendingCuts.findDependentJob(context, change.getId(), replaced)
+                : Optional.empty();
     }
 
     private boolean isWithheld(ReplicaPlan plan) {

@@ -1,6 +1,7 @@
 package io.shardfence.coordinator.query;
 
 import io.shardfence.coordinator.context.LeaderContext;
+import io.shardfence.coordinator.context.PendingCuts;
 import io.shardfence.coordinator.context.QueryTask;
 import io.shardfence.coordinator.monitor.HealthProber;
 import io.shardfence.coordinator.placement.PlacementWarnings;
@@ -29,6 +30,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -237,21 +239,34 @@ public record HealthQueries(LeaderContext context, HealthProber prober) {
             Function<CheckReply.Builder, AdminReply.Builder> wrapReply) {
         Set<Integer> ids = stoppedNodes.stream().map(NodeInfo::getId).collect(Collectors.toCollection(TreeSet::new));
         List<GroupCondition> failing = new ArrayList<>();
+        Map<String, Integer> shardCountsByBackup = new TreeMap<>();
         return visitProbedGroups(
                 probed,
                 group -> {
                     if (!group.keepsQuorumWithout(ids, listTargetVoters(group.getGroup()))
                             || !group.keepsCommitWitnessWithout(ids, context.liveness()::isReachable)) {
                         failing.add(group);
+                    } else if (group.getGroup() != Groups.COORDINATOR) {
+                        PendingCuts.findDependentJob(context, group.getGroup(), ids)
+                                .ifPresent(job -> shardCountsByBackup.merge(job.getId(), 1, Integer::sum));
                     }
                 },
                 () -> wrapReply.apply(createReply(failing)
-                        .setSummary(
-                                failing.isEmpty()
-                                        ? "every group keeps a usable quorum without " + description
-                                        : failing.size() + " of "
-                                                + (context.state().getTopology().getShardsCount() + 1)
-                                                + " groups would have no usable quorum without " + description)));
+                        .setOk(failing.isEmpty() && shardCountsByBackup.isEmpty())
+                        .setSummary(summarizeRestart(description, failing.size(), shardCountsByBackup))));
+    }
+
+    private String summarizeRestart(String description, int failingCount, Map<String, Integer> shardCountsByBackup) {
+        if (failingCount > 0) {
+            return failingCount + " of " + (context.state().getTopology().getShardsCount() + 1)
+                    + " groups would have no usable quorum without " + description;
+        }
+        return shardCountsByBackup.entrySet().stream()
+                .findFirst()
+                .map(backup -> "backup job " + backup.getKey() + " would lose its cut without " + description
+                        + ", and begin again; wait for its upload of " + backup.getValue()
+                        + (backup.getValue() == 1 ? " shard" : " shards") + ", or abort it")
+                .orElse("every group keeps a usable quorum without " + description);
     }
 
     private CheckReply.Builder createReply(List<GroupCondition> failing) {

@@ -54,7 +54,7 @@ public final class BackupCuts {
 
     private long lastWriteIndex;
 
-    private static final class Backup {
+    private final class Backup {
         @Nullable
         PinnedCut pinned;
 
@@ -74,6 +74,10 @@ public final class BackupCuts {
         void replaceCut(@Nullable PinnedCut next) {
             if (pinned != null) {
                 pinned.close();
+                server.backupWork().removePinnedCut(pinned);
+            }
+            if (next != null) {
+                server.backupWork().addPinnedCut(next);
             }
             pinned = next;
         }

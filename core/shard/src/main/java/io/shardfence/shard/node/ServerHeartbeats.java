@@ -120,6 +120,7 @@ final class ServerHeartbeats {
                         .toList())
                 .addAllLatencies(routerLatencies.takeIncrements())
                 .addAllLatencies(server.replies().getLatencies().takeIncrements())
+                .addAllPinnedCuts(server.backupWork().listPinnedCuts())
                 .setSavedFileCount(savedFiles.size())
                 .setFirstSavedFile(savedFiles.isEmpty() ? "" : savedFiles.get(0))
                 .addAllLedGroups(raftHost.describeLedGroups()));
