@@ -44,6 +44,6 @@ final class OutdatedNode extends SimpleChannelInboundHandler<LastHttpContent> {
     protected void channelRead0(ChannelHandlerContext context, LastHttpContent request) {
         HttpResponse response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.UNAUTHORIZED);
         HttpUtil.setContentLength(response, 0);
-        context.writeAndFlush(response, context.voidPromise());
+        var unused = context.writeAndFlush(response);
     }
 }
