@@ -30,6 +30,7 @@ mtype = {
   commit_is_unwitnessed,    /* it sends that task before the witness shards have logged the commit */
   discard_without_decision, /* a later job discards the backup of any job that has ended */
   base_is_not_rechecked,    /* a backup does not look for its base after it has written its pending record */
+  pending_is_replaced,      /* the assembly replaces the pending record, whose first write may take effect again */
   pin_is_not_rechecked,     /* a restore does not look for the manifest after it has written its pin */
   prune_trusts_its_plan     /* a prune deletes files without listing the repository again */
 };
@@ -47,13 +48,16 @@ bool isPinned;
 
 bool buildsOnOld;
 bool isAssembled;
+bool hasAssembledRecord;
+bool isOwnEmpty;
 bool isPlanned;
 byte plannedManifests;
 byte plannedNeeds;
 bool isRestoring;
 
-/* History variable. */
+/* History variables. */
 byte faults;
+bool hasFailedOver;
 
 #define ACTION(guard, effect) d_step { (guard) -> effect }
 #define needsOfOwn (BIT(OWN) | (buildsOnOld -> BIT(OLD) : 0))
@@ -67,9 +71,9 @@ inline CheckProperties() {
   check(AbortedJobHasNoEffect,
         !(jobs[0].isAbortOk && jobs[0].hasEffect) && !(jobs[1].isAbortOk && jobs[1].hasEffect));
   check(VisibleBackupIsWhole,
-        (manifests & data) == manifests && (!CONTAINS(manifests, OWN) || (needsOfOwn & data) == needsOfOwn) &&
+        !isOwnEmpty && (manifests & data) == manifests && (!CONTAINS(manifests, OWN) || (needsOfOwn & data) == needsOfOwn) &&
         (!isRestoring || CONTAINS(data, OLD)));
-  markGoal(JobsFinishAfterFailover, faults > 0 && manifests == (BIT(OWN) | BIT(OTHER)) && buildsOnOld)
+  markGoal(JobsFinishAfterFailover, hasFailedOver && manifests == (BIT(OWN) | BIT(OTHER)) && buildsOnOld)
 }
 
 #define STEP(name, effect) d_step { printf(name); effect; CheckProperties() }
@@ -91,7 +95,7 @@ proctype Coordinator(byte id) {
   :: ACTION(jobs[id].state == working || (jobs[id].state == committed && jobs[id].isWitnessed),
             printf("STEP EndOrFail job=%d\n", id); jobs[id].state = ended)
   :: ACTION(faults < maxFaults && jobs[id].isProposed,
-            printf("STEP Failover job=%d\n", id); faults++; jobs[id].isProposed = false)
+            printf("STEP Failover job=%d\n", id); faults++; hasFailedOver = true; jobs[id].isProposed = false)
   :: ACTION(faults < maxFaults && jobs[id].state == committed && !jobs[id].isWitnessed,
             printf("STEP Rollback job=%d\n", id); faults++; jobs[id].state = working)
   :: ACTION(isCommitKnown(id) && !jobs[id].isTaskSent && (id == PRUNE_JOB || decision != abandon),
@@ -109,10 +113,18 @@ proctype BackupTasks() {
        buildsOnOld = buildsOnOld && (CONTAINS(manifests, OLD) || HAS_RACE(base_is_not_rechecked)));
   STEP("STEP Upload\n", data = data | BIT(OWN));
   isPending && (needsOfOwn & data) == needsOfOwn;
-  STEP("STEP Assemble\n", isAssembled = true);
+  STEP("STEP Assemble\n", isAssembled = true; hasAssembledRecord = true);
   jobs[BACKUP_JOB].isTaskSent && isPending;
-  STEP("STEP WriteManifest\n", manifests = manifests | BIT(OWN); jobs[BACKUP_JOB].hasEffect = true);
+  STEP("STEP WriteManifest\n", manifests = manifests | BIT(OWN); isOwnEmpty = !hasAssembledRecord;
+       jobs[BACKUP_JOB].hasEffect = true);
   STEP("STEP DeletePending\n", isPending = false)
+}
+
+/* The store applies a timed-out request of WritePending after its repetition. */
+proctype DelayedWrite() {
+  ACTION(isPending && faults < maxFaults,
+         printf("STEP RepeatWritePending\n"); faults++;
+         hasAssembledRecord = hasAssembledRecord && !HAS_RACE(pending_is_replaced))
 }
 
 /* The cleanup of the job, or the beginning of the next backup. */
@@ -157,6 +169,7 @@ init {
     run Coordinator(BACKUP_JOB);
     run Coordinator(PRUNE_JOB);
     run BackupTasks();
+    run DelayedWrite();
     run Discard();
     run PruneTasks();
     run OtherBackup();

@@ -278,6 +278,8 @@ public enum Race implements KnownRace {
             Bounds.REPOSITORY_JOBS, "VisibleBackupIsWhole", "The backup of any job that has ended is discarded."),
     BASE_IS_NOT_RECHECKED(
             Bounds.REPOSITORY_JOBS, "VisibleBackupIsWhole", "A backup builds on a base that a prune is deleting."),
+    PENDING_IS_REPLACED(
+            Bounds.REPOSITORY_JOBS, "VisibleBackupIsWhole", "A delayed write replaces the assembled manifest."),
     PIN_IS_NOT_RECHECKED(
             Bounds.REPOSITORY_JOBS, "VisibleBackupIsWhole", "A restore reads a backup that a prune is deleting."),
     PRUNE_TRUSTS_ITS_PLAN(

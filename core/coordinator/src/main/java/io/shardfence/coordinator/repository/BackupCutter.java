@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.repository;
 
+import java.util.BitSet;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.state.CoordinatorProbe;
 import io.shardfence.protocol.Limits;
@@ -300,10 +301,18 @@ final class BackupCutter {
         job.requestAdvance();
     }
 
-    /** Returns the unconfirmed shards of the base that have a second live replica again. A full upload of the others would gain nothing. */
+    /** Returns the present owners of the base's unconfirmed chunks, if they have a second live replica. A full upload of the others would gain nothing. */
     private List<Integer> listConfirmableShards(Topology topology) {
-        return prepared.getUnconfirmedShardsList().stream()
-                .filter(shard -> shard < topology.getShardsCount())
+        BitSet chunks = BitSet.valueOf(prepared.getUnconfirmedChunks().asReadOnlyByteBuffer());
+        BitSet shards = new BitSet();
+        int factor = topology.getChunkCount() / Math.max(1, prepared.getBaseChunkCount());
+        for (int start = chunks.nextSetBit(0); start >= 0 && factor > 0; ) {
+            int end = chunks.nextClearBit(start);
+            context.state().map.forEachRun(start * factor, end * factor, (runStart, runEnd, owner) -> shards.set(owner));
+            start = chunks.nextSetBit(end);
+        }
+        return shards.stream()
+                .boxed()
                 .filter(shard -> driver.getScope().listLiveReplicas(shard).size()
                         >= Math.min(2, driver.getScope().listReplicas(shard).size()))
                 .toList();

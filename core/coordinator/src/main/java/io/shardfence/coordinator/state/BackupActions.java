@@ -49,6 +49,14 @@ public final class BackupActions {
         return Optional.of(lastBackup).filter(backup -> !backup.getBackup().isEmpty());
     }
 
+    /** A damaged backup is no recovery point, and the earlier ones may share its layers. */
+    void recordDamage(String backupId) {
+        if (Topologies.getClusterVersion(state.getTopology()) >= VersionRange.VERSION_9
+                && backupId.equals(lastBackup.getBackup())) {
+            lastBackup = FinishedBackup.getDefaultInstance();
+        }
+    }
+
     /** Returns the pause that recent cuts have needed, or 0 before the first. */
     public int getNextCutPauseMs() {
         return nextCutPauseMs;

@@ -1,5 +1,7 @@
 package io.shardfence.coordinator.state;
 
+import io.shardfence.protocol.Repositories;
+import io.shardfence.protocol.wire.OutcomeStatus;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.wire.BeginRepositoryJobCommand;
@@ -124,6 +126,9 @@ final class RepositoryJobActions {
             state.jobs.endJob(active, JobState.JOB_STATE_COMMITTED);
             state.schedule.onJobEnded(active.job, active.repositoryJob);
         } else if (step.hasFailure()) {
+            if (step.getFailure().getStatus() == OutcomeStatus.OUTCOME_STATUS_REJECTED) {
+                state.backups.recordDamage(Repositories.getReadBackupId(record.getState()));
+            }
             failJob(active, step.getFailure());
         }
         return true;

@@ -1,5 +1,6 @@
 package io.shardfence.backup.repository;
 
+import com.google.protobuf.ByteString;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.backup.BackupCut;
 import io.shardfence.api.backup.Failures;
@@ -90,7 +91,8 @@ public final class BackupSteps {
                 .setBackupId(id)
                 .setBaseRowVersion(base.getRowVersion())
                 .setPredecessorId(predecessor.getBackupId())
-                .addAllUnconfirmedShards(base.getUnconfirmedShardsList())
+                .setUnconfirmedChunks(ByteString.copyFrom(UnconfirmedRows.getChunks(base).toByteArray()))
+                .setBaseChunkCount(base.getChunkCount())
                 .setPredecessorCuts(ClusterCut.packEntryIds(predecessor.getCutsList()))
                 .build();
     }

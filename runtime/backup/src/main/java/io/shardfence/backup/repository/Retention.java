@@ -1,5 +1,6 @@
 package io.shardfence.backup.repository;
 
+import java.time.Duration;
 import io.shardfence.protocol.wire.PruneSpec;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -33,18 +34,23 @@ final class Retention {
 
     /**
      * Returns the backups that began at most {@code durationMs} before the newest, and the one that was the newest at the start of that
-     * period. So the first backup after a longer gap never replaces all earlier ones.
+     * period. A forward step of the clocks looks like a time without backups, so the latest gap above {@code durationMs} does not count.
+     * Nor does a step back.
      */
     private static List<String> selectWithin(List<String> ids, long durationMs) {
-        long newestMs = Catalog.getBeginTime(ids.get(ids.size() - 1)).toEpochMilli();
-        List<String> selectedIds = new ArrayList<>();
-        boolean coversStart = false;
-        for (int index = ids.size() - 1; index >= 0; index--) {
-            long ageMs = newestMs - Catalog.getBeginTime(ids.get(index)).toEpochMilli();
-            if (ageMs <= durationMs || !coversStart) {
-                selectedIds.add(ids.get(index));
+        List<String> selectedIds = new ArrayList<>(List.of(ids.get(ids.size() - 1)));
+        boolean hasSkippedGap = false;
+        long ageMs = 0;
+        for (int index = ids.size() - 2; index >= 0 && ageMs < durationMs; index--) {
+            selectedIds.add(ids.get(index));
+            long gapMs = Duration.between(
+                            Catalog.getBeginTime(ids.get(index)), Catalog.getBeginTime(ids.get(index + 1)))
+                    .toMillis();
+            if (gapMs > durationMs && !hasSkippedGap) {
+                hasSkippedGap = true;
+            } else {
+                ageMs += Math.max(0, gapMs);
             }
-            coversStart |= ageMs >= durationMs;
         }
         return selectedIds;
     }

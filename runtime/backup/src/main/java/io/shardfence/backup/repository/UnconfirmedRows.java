@@ -17,6 +17,17 @@ final class UnconfirmedRows {
         return manifest.getUnconfirmedShardsCount() > 0 && manifest.getUnconfirmedChunksCount() == 0;
     }
 
+    /** Returns the chunks that may have unconfirmed rows. */
+    static BitSet getChunks(BackupManifestOrBuilder manifest) {
+        BitSet chunks = new BitSet();
+        if (lacksChunks(manifest)) {
+            chunks.set(0, manifest.getChunkCount());
+        } else if (manifest.getUnconfirmedShardsCount() > 0) {
+            manifest.getUnconfirmedChunksList().forEach(range -> chunks.set(range.getStart(), range.getEnd()));
+        }
+        return chunks;
+    }
+
     /** Gives {@code manifest} the larger {@code chunkCount} of a later cut. */
     static void refineChunks(BackupManifest.Builder manifest, int chunkCount) {
         if (manifest.getUnconfirmedChunksCount() > 0) {
@@ -28,11 +39,7 @@ final class UnconfirmedRows {
 
     /** Replaces the unconfirmed shards and chunks that {@code manifest} has from its base. Its own layer has {@code parts}, by shard. */
     static void recordRows(BackupManifest.Builder manifest, List<PartSummary> parts) {
-        BitSet inheritedChunks = new BitSet();
-        if (lacksChunks(manifest)) {
-            inheritedChunks.set(0, manifest.getChunkCount());
-        }
-        manifest.getUnconfirmedChunksList().forEach(range -> inheritedChunks.set(range.getStart(), range.getEnd()));
+        BitSet inheritedChunks = getChunks(manifest);
         manifest.clearUnconfirmedShards().clearUnconfirmedChunks();
         for (int shard = 0; shard < parts.size(); shard++) {
             PartSummary part = parts.get(shard);

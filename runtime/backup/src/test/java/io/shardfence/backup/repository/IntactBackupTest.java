@@ -148,7 +148,7 @@ class IntactBackupTest {
         ownerShard = 1;
 
         PreparedBackup afterMove = prepareBackup(false);
-        assertThat(afterMove.getUnconfirmedShardsList()).containsExactly(0);
+        assertThat(afterMove.getUnconfirmedChunks().toByteArray()).containsExactly(1);
         assertThat(finishBackup(uploadBackup(afterMove, false, Set.of(0))).getUnconfirmedShardsList())
                 .containsExactly(1);
 

@@ -37,15 +37,27 @@ class RetentionTest {
     }
 
     @Test
-    void firstBackupAfterALongerGapKeepsTheLastOneBeforeIt() {
+    void gapOrClockStepExpiresNoBackup() {
         PruneSpec spec = PruneSpec.newBuilder()
                 .setKeepWithinMs(Duration.ofDays(2).toMillis())
                 .build();
         List<String> ids = createIds(
                 "20260101T010000", "20260102T010000", "20260301T010000", "20260302T010000", "20260303T020000");
 
-        assertThat(Retention.selectBackups(ids.subList(0, 3), spec)).isEqualTo(ids.subList(1, 3));
-        assertThat(Retention.selectBackups(ids.subList(0, 4), spec)).isEqualTo(ids.subList(1, 4));
+        assertThat(Retention.selectBackups(ids.subList(0, 3), spec)).isEqualTo(ids.subList(0, 3));
+        assertThat(Retention.selectBackups(ids.subList(0, 4), spec)).isEqualTo(ids.subList(0, 4));
+        assertThat(Retention.selectBackups(ids, spec)).isEqualTo(ids.subList(2, 5));
+    }
+
+    @Test
+    void backupFromAClockThatWasAheadExpiresWithItsNeighbours() {
+        PruneSpec spec = PruneSpec.newBuilder()
+                .setKeepWithinMs(Duration.ofDays(2).toMillis())
+                .build();
+        List<String> ids = createIds(
+                "20260101T010000", "20270102T010000", "20260103T010000", "20260104T010000", "20260105T010000");
+
+        assertThat(Retention.selectBackups(ids.subList(0, 4), spec)).isEqualTo(ids.subList(0, 4));
         assertThat(Retention.selectBackups(ids, spec)).isEqualTo(ids.subList(2, 5));
     }
 

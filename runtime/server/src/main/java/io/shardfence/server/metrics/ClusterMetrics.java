@@ -36,11 +36,11 @@ public final class ClusterMetrics {
         metrics.addCounter("moved_bytes", "Bytes of committed moves.", (double) status.getBytesMoved());
         metrics.addGauge(
                 "backup_age_seconds",
-                "Time since the cut of the last backup that finished, or since 1970 if none has.",
+                "Time since the cut of the last backup that finished, or since 1970 if none has or a job has found it damaged.",
                 Math.max(0, status.getTimeUs() - status.getLastBackup().getTimeUs()) / 1e6);
         metrics.addGauge(
                 "recovery_point_timestamp_seconds",
-                "The cut of the last backup that finished, or 0 if none has. The loss of the cluster would lose the later writes.",
+                "The cut of the last backup that finished, or 0 if none has or a job has found it damaged. The loss of the cluster would lose the later writes.",
                 (double) status.getLastBackup().getTimeUs() / 1e6);
         metrics.addGauge("rolled_back", "1 while the coordinators have lost entries.", status.getRolledBack() ? 1 : 0);
         metrics.addGauge(

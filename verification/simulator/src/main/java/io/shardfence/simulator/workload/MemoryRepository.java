@@ -1,5 +1,6 @@
 package io.shardfence.simulator.workload;
 
+import java.util.BitSet;
 import com.google.protobuf.ByteString;
 import io.shardfence.checker.BackupObservation;
 import io.shardfence.protocol.ChunkSpace;
@@ -401,7 +402,15 @@ public final class MemoryRepository extends MemoryUploads {
             String baseId = publishedIds.get(publishedIds.size() - 1);
             Backup base = getBackup(baseId);
             baseRows = base.rows;
+            BitSet unconfirmedChunks = new BitSet();
+            if (!request.getFull()) {
+                base.unconfirmedShards.stream()
+                        .flatMap(shard -> base.cuts.get(shard).getChunksList().stream())
+                        .forEach(range -> unconfirmedChunks.set(range.getStart(), range.getEnd()));
+            }
             prepared.setPredecessorId(baseId)
+                    .setUnconfirmedChunks(ByteString.copyFrom(unconfirmedChunks.toByteArray()))
+                    .setBaseChunkCount(base.cuts.stream().mapToInt(ShardCut::getChunkCount).max().orElseThrow())
                     .setPredecessorCuts(ClusterCut.packEntryIds(ClusterCut.listEntryIds(base.cuts)))
                     .setBaseRowVersion(
                             request.getFull()

@@ -15,7 +15,7 @@ export function showBackups({ active_jobs: activeJobs, last_backup: lastBackup, 
   if (lastJob?.state === 'failed') rows.push([createLabel('critical', 'Failed'), lastJob.id, describeTime(lastJob.end_time_us), lastJob.failure?.reason ?? '']);
   rows.push(lastBackup
     ? [createLabel('ok', 'Last finished'), lastBackup.backup, describeTime(lastBackup.time_us), 'It holds the rows as of this time.']
-    : [createLabel('neutral', 'None has finished'), '', '', '']);
+    : [createLabel('neutral', 'None has finished'), '', '', 'A backup that is unconfirmed or damaged does not count.']);
   if (state) {
     rows.push([createLabel(state.problems.length ? 'warning' : 'neutral', 'Schedule'), state.schedule.repository.location, `every ${formatDuration(state.schedule.every_ms * 1000)}`, state.problems.join('\n')]);
   }
