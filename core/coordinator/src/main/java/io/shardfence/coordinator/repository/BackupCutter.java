@@ -1,6 +1,5 @@
 package io.shardfence.coordinator.repository;
 
-import java.util.BitSet;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.state.CoordinatorProbe;
 import io.shardfence.protocol.Limits;
@@ -23,6 +22,7 @@ import io.shardfence.protocol.wire.RepositoryTask;
 import io.shardfence.protocol.wire.StopCommand;
 import io.shardfence.protocol.wire.TakeCut;
 import io.shardfence.protocol.wire.Topology;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -308,7 +308,9 @@ final class BackupCutter {
         int factor = topology.getChunkCount() / Math.max(1, prepared.getBaseChunkCount());
         for (int start = chunks.nextSetBit(0); start >= 0 && factor > 0; ) {
             int end = chunks.nextClearBit(start);
-            context.state().map.forEachRun(start * factor, end * factor, (runStart, runEnd, owner) -> shards.set(owner));
+            context.state()
+                    .map
+                    .forEachRun(start * factor, end * factor, (runStart, runEnd, owner) -> shards.set(owner));
             start = chunks.nextSetBit(end);
         }
         return shards.stream()

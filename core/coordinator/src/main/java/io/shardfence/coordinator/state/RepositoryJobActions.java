@@ -1,9 +1,8 @@
 package io.shardfence.coordinator.state;
 
-import io.shardfence.protocol.Repositories;
-import io.shardfence.protocol.wire.OutcomeStatus;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.Repositories;
 import io.shardfence.protocol.wire.BeginRepositoryJobCommand;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.DriverRecord;
@@ -14,6 +13,7 @@ import io.shardfence.protocol.wire.JobRecord;
 import io.shardfence.protocol.wire.JobState;
 import io.shardfence.protocol.wire.JobStep;
 import io.shardfence.protocol.wire.Outcome;
+import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.RepositoryJobRecord;
 import java.util.BitSet;
 import java.util.LinkedHashMap;

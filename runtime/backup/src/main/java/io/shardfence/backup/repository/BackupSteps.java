@@ -91,7 +91,8 @@ public final class BackupSteps {
                 .setBackupId(id)
                 .setBaseRowVersion(base.getRowVersion())
                 .setPredecessorId(predecessor.getBackupId())
-                .setUnconfirmedChunks(ByteString.copyFrom(UnconfirmedRows.getChunks(base).toByteArray()))
+                .setUnconfirmedChunks(
+                        ByteString.copyFrom(UnconfirmedRows.getChunks(base).toByteArray()))
                 .setBaseChunkCount(base.getChunkCount())
                 .setPredecessorCuts(ClusterCut.packEntryIds(predecessor.getCutsList()))
                 .build();

@@ -1,7 +1,7 @@
 package io.shardfence.backup.repository;
 
-import java.time.Duration;
 import io.shardfence.protocol.wire.PruneSpec;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;

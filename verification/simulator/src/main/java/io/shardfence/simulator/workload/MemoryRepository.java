@@ -1,6 +1,5 @@
 package io.shardfence.simulator.workload;
 
-import java.util.BitSet;
 import com.google.protobuf.ByteString;
 import io.shardfence.checker.BackupObservation;
 import io.shardfence.protocol.ChunkSpace;
@@ -40,6 +39,7 @@ import io.shardfence.simulator.cluster.Draws;
 import io.shardfence.simulator.cluster.SimulatedCluster;
 import io.shardfence.simulator.cluster.Violation;
 import java.nio.LongBuffer;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -410,7 +410,10 @@ public final class MemoryRepository extends MemoryUploads {
             }
             prepared.setPredecessorId(baseId)
                     .setUnconfirmedChunks(ByteString.copyFrom(unconfirmedChunks.toByteArray()))
-                    .setBaseChunkCount(base.cuts.stream().mapToInt(ShardCut::getChunkCount).max().orElseThrow())
+                    .setBaseChunkCount(base.cuts.stream()
+                            .mapToInt(ShardCut::getChunkCount)
+                            .max()
+                            .orElseThrow())
                     .setPredecessorCuts(ClusterCut.packEntryIds(ClusterCut.listEntryIds(base.cuts)))
                     .setBaseRowVersion(
                             request.getFull()
