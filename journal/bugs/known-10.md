@@ -10,6 +10,7 @@
 The other files that the project writes on a node already had such a binding: log records have their segment's salt, and RocksDB's own tables have format 7.
 
 **No gate.** 0.7.0 has the same RocksDB, and its `BlockInput` reads format 6. Only the writer of a file uses the stricter `TableDecoder`. So the fix protects a cluster before its upgrade is finalized.
+On processes, a server of 0.7.0 ingested such a file beside two upgraded ones. After a kill and a rollback of all three, 0.7.0 read every row, took a backup and scrubbed without a finding.
 
 **Tests.** In `TableEncoderTest`, `blockOfAnotherFileFailsItsChecksum` and `blockAtAnotherOffsetFailsItsChecksum`, through RocksDB and through the project's reader. Both fail with format 5.
 

@@ -6,8 +6,8 @@
 
 **Cause.** `MarkFiles.loadMarks` deleted a file with wrong contents, but let a failed read through.
 
-**Fix.** It treats both alike, and logs the file and the error. The next backup reads all rows of that shard. The node's other small files were checked for the same mistake: `identity.properties` had it, see [replicas-6](replicas-6.md).
+**Fix.** It treats both alike, and logs the file and the error. The next backup reads all rows of that shard. The node's other small files were checked for the same mistake: `identity.properties` had it, see [replicas-6](replicas-6.md). So had `unaudited-ID.json`, which a start now reports, skips and keeps.
 
-**Test.** `SkippedTablesTest.damagedMarksAreIgnored`, with an unreadable file. It fails without the fix.
+**Tests.** `SkippedTablesTest.damagedMarksAreIgnored`, with an unreadable file, and `AuditOutboxTest`. Both fail without the fix.
 
 **Cost.** None.

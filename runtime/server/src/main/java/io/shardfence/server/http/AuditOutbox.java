@@ -1,6 +1,7 @@
 package io.shardfence.server.http;
 
 import io.shardfence.config.DurableFiles;
+import io.shardfence.httpapi.InvalidInputException;
 import io.shardfence.httpapi.Json;
 import io.shardfence.httpapi.ProtoBinder;
 import io.shardfence.protocol.Outcomes;
@@ -45,13 +46,21 @@ final class AuditOutbox implements CommandOutbox {
 
     /** Returns what an earlier process left. It blocks, so it must not run on the event loop. */
     List<Command> readSavedCommands() {
+        return readSavedCommands(directory);
+    }
+
+    static List<Command> readSavedCommands(Path directory) {
         List<Command> commands = new ArrayList<>();
         try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory, FILE_PREFIX + "*" + FILE_SUFFIX)) {
             for (Path path : paths) {
-                Command command = ProtoBinder.LENIENT
-                        .bindFields(Json.parseObject(Files.readAllBytes(path)), Command.newBuilder())
-                        .build();
-                commands.add(command);
+                try {
+                    commands.add(ProtoBinder.LENIENT
+                            .bindFields(Json.parseObject(Files.readAllBytes(path)), Command.newBuilder())
+                            .build());
+                } catch (IOException | InvalidInputException e) {
+                    // The file stays as the only trace of its command, and a later start may be able to read it.
+                    LOG.error("cannot read {}, so the audit log lacks its command: {}", path, e.toString());
+                }
             }
             return commands;
         } catch (IOException e) {
