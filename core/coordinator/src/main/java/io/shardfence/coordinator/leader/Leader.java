@@ -269,12 +269,22 @@ public final class Leader implements StateListener {
         return true;
     }
 
-    /** Just after a failover, an immediate answer would show an acknowledged stop as unacknowledged. */
+    /**
+     * Just after a failover, an immediate answer would show a finished stop as unconfirmed, or a job as running whose abort a rollback
+     * has lost. The witness shards' first reports decide which it is.
+     */
     private boolean awaitsFirstWitnesses(AdminRequest request) {
-        return context.getNowMs() - startTimeMs < FIRST_WITNESS_TIMEOUT_MS
-                && (request.hasOutcome()
-                        || (request.hasStatus() && context.state().holds.isHeld()))
-                && !context.isLeadershipWitnessed();
+        boolean showsDecisions = request.hasOutcome()
+                || request.hasJob()
+                || request.hasJobs()
+                || (request.hasStatus()
+                        && (context.state().holds.isHeld()
+                                || !context.state().jobs.getAllActive().isEmpty()));
+        return showsDecisions
+                && !context.state().isRolledBack()
+                && (rollbackDetector.isMarking()
+                        || (context.getNowMs() - startTimeMs < FIRST_WITNESS_TIMEOUT_MS
+                                && !context.isLeadershipWitnessed()));
     }
 
     /** Returns whether the reply to {@code request} describes the servers' health, or is decided by it or by their disks. */

@@ -79,6 +79,23 @@ class RollbackDetectorTest {
                 .containsOnly(ClusterState.ROLLBACK_REASON);
     }
 
+    @Test
+    void jobQueryOfANewLeaderAwaitsTheShardsThatShowALostAbort() {
+        cluster.runSuccessfully(Commands.createReshard("job", "0%..100%", List.of(1)));
+        Map<Integer, FakeDisk> oldDisks = cluster.copyDisks();
+        cluster.runSuccessfully(Commands.createAbort("abort", "job"));
+        cluster.getStatus().getWitnessShardsList().forEach(cluster.shards.silentShards::add);
+        cluster.restartCoordinators(oldDisks);
+        cluster.waitUntil(() -> cluster.findLeader() != 0);
+        cluster.scheduler.schedule(200, cluster.shards.silentShards::clear);
+
+        assertThat(cluster.runRequest(AdminRequest.newBuilder()
+                                .setJob(JobQuery.newBuilder().setJob("job")))
+                        .getError()
+                        .getReason())
+                .isEqualTo(ClusterState.ROLLBACK_REASON);
+    }
+
     /** Volume snapshots under a hold, with the coordinators' first. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 6})
