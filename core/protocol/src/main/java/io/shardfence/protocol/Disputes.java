@@ -21,6 +21,10 @@ public final class Disputes {
     /** Every report of the shard carries the list. */
     public static final int MAX_COUNT = 32;
 
+    /** Stands for a difference whose rows are not known. It is empty, so it is never listed, and only a pass can find them. */
+    public static final Dispute UNKNOWN_RANGE =
+            createRange(RowCursor.getDefaultInstance(), RowCursor.getDefaultInstance());
+
     private Disputes() {}
 
     /** A null {@code end} lies after the last position. */

@@ -104,6 +104,7 @@ enum Bounds {
     CACHED_READS(Specification.PERMITS, "maxReads = 2"),
     DROPPED_ROW(Specification.CONFIRMATION, "maxDrops = 1; maxDisputedRebuilds = 2"),
     FLIPPED_ROWS(Specification.CONFIRMATION, "maxFlips = 2; maxRebuilds = 2"),
+    DIVERGENT_CHANGES(Specification.CHANGES, "maxDrops = 1"),
     REPLACED_REPLICAS(Specification.NEW_REPLICAS, "maxLosses = 2"),
     INTERRUPTED_TRANSFERS(Specification.NEW_REPLICAS, "maxDrops = 0; maxInterruptions = 2"),
     TWO_COORDINATORS(Specification.GROWTH, "hasPeer = true"),

@@ -42,6 +42,7 @@ enum Goal {
     SOLE_VOTER_RECOVERS(Bounds.FOUR_WITNESSES, "SoleVoterRecovers"),
     MOVE_FOLLOWS_REPAIR(Bounds.DROPPED_ROW, "MoveFollowsRepair"),
     CHECKSUMS_OUTVOTE_MAJORITY(Bounds.FLIPPED_ROWS, "ChecksumsOutvoteMajority"),
+    COMMIT_FOLLOWS_FAILOVER(Bounds.DIVERGENT_CHANGES, "CommitFollowsFailover"),
     REPAIR_RESTORES_SPARE(Bounds.REPLACED_REPLICAS, "RepairRestoresSpare"),
     INTERRUPTED_LEARNER_IS_PROMOTED(Bounds.INTERRUPTED_TRANSFERS, "InterruptedLearnerIsPromoted"),
     LOSS_IS_RULED_OUT(Bounds.LOST_NODES_WITH_WITNESSES, "LossIsRuledOut"),

@@ -488,6 +488,12 @@ public enum Race implements KnownRace {
             Bounds.DROPPED_ROW, "NoFalseMismatch", "The two replicas of a batch read at different log indexes."),
     UNCHECKED_REBUILD(Bounds.FLIPPED_ROWS, "NoFlippedRowSpreads", "A rebuild's source does not check its rows."),
     COPY_OUTVOTES_ORIGINAL(Bounds.DROPPED_ROW, "GoodRowSurvives", "The scrub counts a replica and its copy as two."),
+    UNCONFIRMED_CHANGES(
+            Bounds.DIVERGENT_CHANGES, "NoWrongChangeCommits", "A donor's leader alone vouches for its changes."),
+    UNVERIFIED_CURSOR(
+            Bounds.DIVERGENT_CHANGES, "NoWrongChangeCommits", "A new leader trusts the changes of its predecessor."),
+    RECEIPTS_WITHOUT_HASH(
+            Bounds.DIVERGENT_CHANGES, "NoWrongChangeCommits", "The receipts may be of leaders with different changes."),
     COPY_COUNTS_AS_SPARE(
             Bounds.REPLACED_REPLICAS, "SpareMeansTwoRightReplicas", "A new replica is a spare before it is compared."),
     COPY_IS_COMPARED_WITH_SOURCE(

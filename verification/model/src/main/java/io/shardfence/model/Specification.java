@@ -21,6 +21,7 @@ enum Specification {
     WATCH("watch.pml", "ATTEMPTS 3"),
     PERMITS("permits.pml", "WRITES 3"),
     CONFIRMATION("confirmation.pml", "REPLICAS 3"),
+    CHANGES("changes.pml", "REPLICAS 3"),
     NEW_REPLICAS("new_replicas.pml", "NODES 4"),
     GROWTH("growth.pml", "SERVERS 4"),
     BOOTSTRAP("bootstrap.pml", "NODES 4"),

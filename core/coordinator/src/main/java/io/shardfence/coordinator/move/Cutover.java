@@ -106,6 +106,7 @@ public final class Cutover {
             enterFreeze(tracked);
         }
         if (tracked.stage != MoveStage.FREEZING
+                || line.getAwaitsHashConfirmation()
                 || !context.isLeadershipWitnessed()
                 || !context.rules().isCurrentReceipt(receiptTerm, context.term())) {
             return;
@@ -114,6 +115,7 @@ public final class Cutover {
                 .setTerm(receiptTerm)
                 .setFreezePosition(line.getFreezePosition())
                 .setLastChange(line.getLastChange())
+                .setChangeHash(line.getChangeHash())
                 .build();
         Receipt donor = tracked.donor.receipt;
         Receipt recipient = tracked.recipient.receipt;
@@ -153,7 +155,7 @@ public final class Cutover {
     private void restartCopy(TrackedCopy tracked) {
         if (tracked.stage != MoveStage.NO_MOVE && tracked.stage.isBefore(MoveStage.DECIDING)) {
             LOG.warn(
-                    "a batch was damaged, a replica missed a file, the donor has lost entries or the receipts differ, so the copy is dropped: term={} move={} donor={} recipient={}",
+                    "a batch was damaged, a replica missed a file, the donor has lost entries, its replicas differ or the receipts differ, so the copy is dropped: term={} move={} donor={} recipient={}",
                     context.term(),
                     tracked.moveId,
                     tracked.copy.getDonor(),

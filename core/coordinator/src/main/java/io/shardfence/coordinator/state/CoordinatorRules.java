@@ -43,6 +43,7 @@ public class CoordinatorRules {
     /** Both receipts must name one state of the donor. A freeze position alone repeats after a rollback of the donor. */
     public final boolean isSameFreeze(Receipt donor, Receipt recipient) {
         return donor.getFreezePosition() == recipient.getFreezePosition()
+                && donor.getChangeHash() == recipient.getChangeHash()
                 && donor.getLastChange().equals(recipient.getLastChange());
     }
 

@@ -38,11 +38,15 @@ final class ConfirmerSelector {
         costs = new ReaderCosts(leaderNode, clockMs);
     }
 
+    static boolean isLive(MemberHealth member) {
+        return LIVE_STATES.contains(member.getState());
+    }
+
     /** Returns 0 if {@code exporterNode} has the only live replica. */
     int selectNode(int exporterNode, List<MemberHealth> members) {
         return members.stream()
-                .filter(member -> member.getNode() != exporterNode
-                        && (member.getNode() == leaderNode || LIVE_STATES.contains(member.getState())))
+                .filter(member ->
+                        member.getNode() != exporterNode && (member.getNode() == leaderNode || isLive(member)))
                 .min(Comparator.comparing(
                                 (MemberHealth member) -> member.getState() != ReplicaState.REPLICA_STATE_USABLE)
                         .thenComparing(member -> haveSameOrigin(exporterNode, member.getNode()))

@@ -1,6 +1,7 @@
 package io.shardfence.shard.copy;
 
 import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.wire.ChangeHash;
 import io.shardfence.protocol.wire.CopyBatch;
 import io.shardfence.protocol.wire.CopyCursor;
 import io.shardfence.protocol.wire.CopyReply;
@@ -8,9 +9,12 @@ import io.shardfence.protocol.wire.CopyReport;
 import io.shardfence.protocol.wire.CopyRequest;
 import io.shardfence.protocol.wire.CopyState;
 import io.shardfence.protocol.wire.CopyWaitReason;
+import io.shardfence.protocol.wire.ExportReply;
 import io.shardfence.raft.Replica;
 import io.shardfence.raft.host.RaftHost;
 import io.shardfence.shard.copy.CopyRequests.Sent;
+import io.shardfence.shard.copy.FreezeConfirmation.Verdict;
+import io.shardfence.shard.state.ChangeHashes.Comparison;
 import io.shardfence.shard.state.Copy;
 import io.shardfence.shard.state.CopySource;
 import io.shardfence.shard.state.ShardProbe;
@@ -46,6 +50,7 @@ public final class CopySender {
     private final BatchLimits limits;
     private final WriteAdmission admission;
     private final RecipientLink link;
+    private final FreezeConfirmation confirmation;
     private final BatchFailures failures = new BatchFailures();
     private final TableSizeLimit tableSizeLimit;
     /** Where the recipient will be after the requests in flight. The first guess is the beginning. */
@@ -59,9 +64,13 @@ public final class CopySender {
     private long buildChangeCount;
 
     private boolean probeNeeded;
-    private boolean awaitsReadConfirmation;
-    /** The recipient holds changes that the donor has lost. */
+    private boolean isCheckingCursor;
+    /** The copy must restart: the recipient holds changes that the donor has lost, or that a second replica does not have. */
     private boolean diverged;
+    /** The last hash of an earlier leader that this replica has found in its own history. */
+    private ChangeHash verifiedHash = ChangeHash.getDefaultInstance();
+
+    private boolean closed;
 
     /** Why the recipient has not taken the latest request. */
     private CopyWaitReason recipientWait = CopyWaitReason.COPY_WAIT_REASON_NONE;
@@ -114,6 +123,7 @@ public final class CopySender {
         limits = new BatchLimits(server, copy, delegator, tableSizeLimit);
         admission = new WriteAdmission(server, copy, new AdmissionView());
         link = new RecipientLink(server, replica, copy);
+        confirmation = new FreezeConfirmation(server, replica, copy, delegator::getOwnOriginNode);
         // A table file costs too much to be built on a guess.
         probeNeeded = source.needsTable(cursor);
     }
@@ -180,10 +190,12 @@ public final class CopySender {
         } else if (copy.getState() == CopyState.COPY_STATE_COPYING && isCaughtUp()) {
             line.setState(CopyState.COPY_STATE_CAUGHT_UP);
         }
+        line.setAwaitsHashConfirmation(copy.isFrozen() && confirmation.getVerdict() != Verdict.CONFIRMED);
     }
 
     /** Does whatever is due. It is called after every event that concerns the copy, and on every tick. */
     void advanceCopy() {
+        advanceConfirmation();
         Sent expired = requests.findExpired();
         if (expired != null) {
             if (!expired.isProbe()) {
@@ -258,6 +270,11 @@ public final class CopySender {
         advanceCopy();
     }
 
+    public void onHashReply(int node, ExportReply reply) {
+        confirmation.onReply(node, reply);
+        advanceConfirmation();
+    }
+
     void onDisconnect(int node) {
         if (requests.anyMatch(sent -> sent.node() == node)) {
             onRequestFailed(node);
@@ -265,6 +282,7 @@ public final class CopySender {
     }
 
     void close() {
+        closed = true;
         discardInFlight();
     }
 
@@ -294,6 +312,15 @@ public final class CopySender {
             return State.SCANNING_ROWS;
         }
         return copy.sendsChanges() ? State.CATCHING_UP : State.CATCH_UP_DEFERRED;
+    }
+
+    private void advanceConfirmation() {
+        if (confirmation.advanceConfirmation()) {
+            if (confirmation.getVerdict() == Verdict.REFUTED) {
+                onChangeMismatch();
+            }
+            onReportChange.run();
+        }
     }
 
     private void sendProbe() {
@@ -428,16 +455,32 @@ public final class CopySender {
     private void buildLaterBatch(int maxBytes, Runnable release) {
         buildRelease = release;
         boolean isFromCache = acceptedCursor.getScanComplete() && source.hasCachedChanges(cursor);
+        boolean hasChanges = cursor.getScanComplete();
         source.buildBatch(cursor, maxBytes, batch -> {
             buildRelease = null;
             if (batch == null) {
                 release.run();
                 onBuildFailed(0, true);
+            } else if (hasChanges && !copy.sendsChanges()) {
+                // The move has ended during the read. No replica stores the present hash, so no later leader could
+                // compare it.
+                release.run();
             } else {
-                sendBatch(batch, 0, isFromCache, release);
+                sendBatch(hasChanges ? addChangeHash(batch) : batch, 0, isFromCache, release);
             }
             advanceCopy();
         });
+    }
+
+    /** Must follow the batch's read, which may have seen every change that this replica has applied. */
+    private CopyBatch addChangeHash(CopyBatch batch) {
+        return copy.getChangeHash().getEntryCount() == 0
+                ? batch
+                : batch.toBuilder()
+                        .setTo(batch.getTo().toBuilder()
+                                .setChangeHash(copy.getChangeHash())
+                                .setSenderLeadershipId(replica.getLastLogLeadershipId()))
+                        .build();
     }
 
     private void onBuildFailed(int exporterNode, boolean needsBackoff) {
@@ -471,7 +514,8 @@ public final class CopySender {
         if (complete) {
             tailTimeMs = server.getNowMs() + TAIL_INTERVAL_MS;
             if (copy.isFrozen() && source.isComplete(cursor)) {
-                request.setPrepare(source.buildPrepare());
+                request.setPrepare(source.buildPrepare().toBuilder()
+                        .setCursorChangeHash(cursor.getChangeHash().getValue()));
                 prepareSentMoveId = copy.getMoveId();
             }
         }
@@ -507,7 +551,7 @@ public final class CopySender {
     private void resumeAt(CopyReply reply, boolean probe) {
         discardInFlight();
         boolean awaitsMember = recipientWait == CopyWaitReason.COPY_WAIT_REASON_RECIPIENT_MEMBER_ABSENT;
-        boolean canResume = source.canResumeAt(reply.getCursor());
+        boolean canResume = source.canResumeAt(reply.getCursor()) && hasVerifiedHash(reply.getCursor());
         if (!canResume) {
             checkForDivergence(reply.getCursor());
         }
@@ -533,23 +577,64 @@ public final class CopySender {
         }
     }
 
-    /** The entry that {@code recipientCursor} names was committed, so a replica that lacks it after a confirmed read has lost it. */
+    /** Returns whether the sender of the recipient's changes is known to have had the same changes as this replica. */
+    private boolean hasVerifiedHash(CopyCursor recipientCursor) {
+        ChangeHash hash = recipientCursor.getChangeHash();
+        return !recipientCursor.hasChangeHash()
+                || recipientCursor.getSenderLeadershipId() == replica.getLastLogLeadershipId()
+                || hash.equals(copy.getChangeHash())
+                || hash.equals(verifiedHash);
+    }
+
+    /** The entries that {@code recipientCursor} names were committed, so a replica that lacks one after a confirmed read has lost it. */
     private void checkForDivergence(CopyCursor recipientCursor) {
-        if (diverged || awaitsReadConfirmation) {
+        if (diverged || isCheckingCursor) {
             return;
         }
-        awaitsReadConfirmation = true;
+        isCheckingCursor = true;
         replica.confirmRead(confirmed -> {
-            awaitsReadConfirmation = false;
-            if (confirmed && !source.canResumeAt(recipientCursor)) {
-                LOG.warn(
-                        "shard={} copy={} will restart, because its recipient's cursor is not of this shard's history",
-                        state.getShard(),
-                        copy.getId());
-                diverged = true;
-                onReportChange.run();
+            if (!confirmed || closed) {
+                isCheckingCursor = false;
+            } else if (!recipientCursor.hasChangeHash()) {
+                endCursorCheck(recipientCursor, Comparison.EQUAL);
+            } else {
+                state.getChangeHashes()
+                        .compareHash(
+                                copy,
+                                recipientCursor.getChangeHash(),
+                                comparison -> endCursorCheck(recipientCursor, comparison));
             }
         });
+    }
+
+    private void endCursorCheck(CopyCursor recipientCursor, Comparison comparison) {
+        isCheckingCursor = false;
+        if (closed) {
+            return;
+        } else if (comparison == Comparison.EQUAL && source.canResumeAt(recipientCursor)) {
+            verifiedHash = recipientCursor.getChangeHash();
+            return;
+        } else if (comparison == Comparison.DIFFERENT) {
+            onChangeMismatch();
+        } else {
+            LOG.warn(
+                    "shard={} copy={} will restart, because its recipient's cursor is not in this shard's retained history",
+                    state.getShard(),
+                    copy.getId());
+            diverged = true;
+        }
+        onReportChange.run();
+    }
+
+    private void onChangeMismatch() {
+        if (!diverged) {
+            LOG.error(
+                    "shard={} copy={} will restart, because the same writes have had different effects on this shard's replicas; the scrub will find the wrong replica",
+                    state.getShard(),
+                    copy.getId());
+            diverged = true;
+            delegator.onChangeMismatch();
+        }
     }
 
     private void setAcceptedCursor(CopyCursor accepted) {

@@ -1,5 +1,6 @@
 package io.shardfence.shard.copy;
 
+import io.shardfence.protocol.Disputes;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.CopyBatch;
@@ -81,6 +82,15 @@ public final class ExportDelegator {
                 usesTable,
                 exporterNode,
                 server.rules().confirmsScans() ? confirmers.selectNode(exporterNode, members) : 0);
+    }
+
+    int getOwnOriginNode() {
+        return ownOrigin.getAsInt();
+    }
+
+    /** Reports that replicas have derived different changes from the same writes. Nothing shows in which rows they differ. */
+    void onChangeMismatch() {
+        onMismatch.accept(Disputes.UNKNOWN_RANGE);
     }
 
     /** Returns the bytes of rows that make a table file of about {@code fileBytes}. */
@@ -304,12 +314,15 @@ public final class ExportDelegator {
                 server.env().tracer().hitProbe(ShardProbe.FOLLOWER_EXPORTED);
             }
             build = null;
-            // The leader sends the later changes, so its count decides where they begin.
+            // A replica with a wrong row may have counted too many changes, so the lowest count decides where they
+            // begin.
+            long firstChangeIndex = listReaders().stream()
+                    .mapToLong(reader ->
+                            Objects.requireNonNull(reader.batch).getTo().getChangeCount())
+                    .reduce(changeCount, Math::min);
             running.onBatch()
                     .accept(batch.toBuilder()
-                            .setTo(batch.getTo().toBuilder()
-                                    .setChangeCount(
-                                            Math.min(changeCount, batch.getTo().getChangeCount())))
+                            .setTo(batch.getTo().toBuilder().setChangeCount(firstChangeIndex))
                             .build());
         }
 

@@ -12,11 +12,13 @@ import io.shardfence.shard.state.Copy;
 import io.shardfence.shard.state.CopySource;
 import io.shardfence.shard.state.ShardState;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** The batches that a donor's follower exports or digests for its leader's {@link ExportDelegator}. */
+/** The batches that a donor's follower exports or digests for its leader's {@link ExportDelegator}, and its answers to a {@link FreezeConfirmation}. */
 public final class FollowerExports {
     /** An export is deleted this long after its entry, or after the last request for it. */
     private static final long LEASE_MS = 3_000;
@@ -24,11 +26,16 @@ public final class FollowerExports {
     /** Bounds the reads that a follower starts while it applies a backlog of steps which the leader has given up. */
     private static final int MAX_READ_COUNT = 1_024;
 
+    private static final int MAX_HASH_REQUEST_COUNT = 1_024;
+
     private final CopyContext server;
     private final ShardState state;
     private final Replica replica;
     private final IntSupplier ownOrigin;
     private final Long2ObjectLinkedOpenHashMap<Export> exports = new Long2ObjectLinkedOpenHashMap<>();
+    /** The index that this replica must apply before it answers a {@link FreezeConfirmation}, by copy id. */
+    private final Map<Long, Long> hashRequests = new TreeMap<>();
+
     private int readCount;
 
     public FollowerExports(CopyContext server, ShardState state, Replica replica, IntSupplier ownOrigin) {
@@ -65,7 +72,23 @@ public final class FollowerExports {
         export.source.readStep(step, isExporter, batch -> endRead(export, batch));
     }
 
+    /** Must follow each applied entry of writes, which has {@code appliedIndex}. */
+    public void answerHashRequests(long appliedIndex) {
+        if (!hashRequests.isEmpty()) {
+            hashRequests.forEach((copyId, index) -> {
+                if (index <= appliedIndex) {
+                    sendChangeHash(copyId);
+                }
+            });
+            hashRequests.values().removeIf(index -> index <= appliedIndex);
+        }
+    }
+
     public void onRequest(ExportRequest request) {
+        if (request.getHashedCopyId() != 0) {
+            onHashRequest(request.getHashedCopyId(), request.getIndex());
+            return;
+        }
         Export export = exports.get(request.getExportId());
         if (export == null) {
             replica.expediteApply(request.getIndex());
@@ -89,6 +112,33 @@ public final class FollowerExports {
 
     public void deleteAll() {
         deleteExpired(Long.MAX_VALUE);
+    }
+
+    private void onHashRequest(long copyId, long index) {
+        if (index <= replica.getAppliedIndex()) {
+            sendChangeHash(copyId);
+        } else {
+            // The leader repeats a request that is dropped.
+            if (hashRequests.size() < MAX_HASH_REQUEST_COUNT) {
+                hashRequests.put(copyId, index);
+            }
+            replica.expediteApply(index);
+        }
+    }
+
+    private void sendChangeHash(long copyId) {
+        Copy copy = state.getCopies().findById(copyId);
+        if (copy != null && replica.getLeader() != 0 && !replica.isLeader()) {
+            server.send(
+                    replica.getLeader(),
+                    Lane.DATA,
+                    Envelope.newBuilder()
+                            .setExportReply(ExportReply.newBuilder()
+                                    .setShard(state.getShard())
+                                    .setHashedCopyId(copyId)
+                                    .setChangeHash(copy.getChangeHash())
+                                    .setOriginNode(ownOrigin.getAsInt())));
+        }
     }
 
     private void endRead(Export export, @Nullable CopyBatch batch) {

@@ -228,6 +228,8 @@ final class ShardReplica implements StateMachine {
         }
         if (entry.hasExportStep()) {
             followerExports.applyStep(entry.getExportStep());
+        } else if (entry.hasWrites()) {
+            followerExports.answerHashRequests(index);
         }
         recordLoopTime(entry, startUs);
     }
@@ -366,7 +368,12 @@ final class ShardReplica implements StateMachine {
     }
 
     void onExportReply(int peer, ExportReply reply) {
-        delegator.onReply(peer, reply);
+        CopySender sender = senders.find(reply.getHashedCopyId());
+        if (sender != null) {
+            sender.onHashReply(peer, reply);
+        } else {
+            delegator.onReply(peer, reply);
+        }
     }
 
     void onTableRequest(int peer, TableRequest request) {

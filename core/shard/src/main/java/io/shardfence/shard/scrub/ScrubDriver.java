@@ -265,7 +265,10 @@ public final class ScrubDriver {
 
     private void proposeCopyMismatches() {
         step = null;
-        ScrubProgress.Builder progress = state.getScrub().toBuilder();
+        // A copy that restarts again and again must not restart the pass each time.
+        boolean needsPass = copyMismatches.contains(Disputes.UNKNOWN_RANGE)
+                && !state.getScrub().getRequested();
+        ScrubProgress.Builder progress = needsPass ? createPass().setRequested(true) : state.getScrub().toBuilder();
         copyMismatches.forEach(range -> Disputes.assignState(progress, range, DisputeState.DISPUTE_STATE_SUSPECTED));
         proposeProgress(progress.setCopyMismatchCount(progress.getCopyMismatchCount() + copyMismatches.size()));
         copyMismatches.clear();

@@ -1,5 +1,6 @@
 package io.shardfence.shard.state;
 
+import io.shardfence.protocol.wire.ChangeHash;
 import io.shardfence.protocol.wire.ChunkRange;
 import io.shardfence.protocol.wire.CopyCursor;
 import io.shardfence.protocol.wire.CopyDirective;
@@ -28,6 +29,8 @@ public final class Copy {
     long firstIndex;
     /** Donor: the last entry that began the copy or changed its chunks. */
     ShardEntryId lastChange;
+    /** Donor: see {@link ChangeHashes}. */
+    ChangeHash changeHash;
     /** Recipient: the row versions at which the copy has added delete records. */
     final Set<Integer> deleteVersions;
 
@@ -59,6 +62,7 @@ public final class Copy {
         changeByteCount = stored.getChangeByteCount();
         firstIndex = stored.getFirstIndex();
         lastChange = stored.getLastChange();
+        changeHash = stored.getChangeHash();
         deleteVersions = new TreeSet<>(stored.getDeleteVersionsList());
         firstRowVersion = stored.getFirstRowVersion();
         cursor = stored.getCursor();
@@ -110,6 +114,10 @@ public final class Copy {
     /** Returns the donor's count of changes to the copy's chunks. It is the freeze position while they are frozen. */
     public long getChangeCount() {
         return changeCount;
+    }
+
+    public ChangeHash getChangeHash() {
+        return changeHash;
     }
 
     public long getChangeByteCount() {
@@ -179,8 +187,11 @@ public final class Copy {
     }
 
     StoredCopy toStored() {
-        return StoredCopy.newBuilder()
-                .setDirective(directive.toBuilder().clearRanges().addAllRanges(ranges))
+        StoredCopy.Builder stored = StoredCopy.newBuilder();
+        if (changeHash.getEntryCount() > 0) {
+            stored.setChangeHash(changeHash);
+        }
+        return stored.setDirective(directive.toBuilder().clearRanges().addAllRanges(ranges))
                 .setState(state)
                 .setChangeCount(changeCount)
                 .setChangeByteCount(changeByteCount)

@@ -251,6 +251,7 @@ public final class CopySource {
                 .setMoveId(copy.getMoveId())
                 .setFreezePosition(copy.changeCount)
                 .setLastChange(copy.lastChange)
+                .setChangeHash(copy.changeHash.getValue())
                 .setRowVersioning(state.getRowFormat().getVersioning())
                 .setMinDeleteVersion(state.deleteRecords.getMinVersion());
         state.writeRecords.exportRecords(

@@ -213,6 +213,7 @@ public final class DirectiveActions {
         if (copy == null) {
             return;
         }
+        state.changeHashes.saveHash(copy);
         if (copy.getMoveId() != listed.getMoveId() && copy.state != CopyState.COPY_STATE_MISMATCH) {
             // Freeze and Prepare belong to one move id. For the same id the phase only advances.
             copy.state = CopyState.COPY_STATE_COPYING;
@@ -262,6 +263,7 @@ public final class DirectiveActions {
         state.copies.releaseChunks(copy);
         state.changedKeys.deleteChanges(copy);
         state.changeRing.deleteChanges(copy);
+        state.changeHashes.deleteHashes(copy);
         copy.releaseRecentChanges();
     }
 

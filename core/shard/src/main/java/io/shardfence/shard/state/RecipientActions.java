@@ -230,6 +230,7 @@ public final class RecipientActions {
                 || !copy.cursor.getScanComplete()
                 || !copy.cursor.getDeleteCursor().isEmpty()
                 || copy.cursor.getChangeCount() != prepare.getFreezePosition()
+                || copy.cursor.getChangeHash().getValue() != prepare.getCursorChangeHash()
                 || !copy.cursor.getLastChange().equals(prepare.getLastChange())) {
             return false;
         }

@@ -66,6 +66,16 @@ public class ShardRules {
         return true;
     }
 
+    /** Returns whether the replicas of a donor compare their {@link ChangeHashes}. */
+    public boolean confirmsChanges() {
+        return true;
+    }
+
+    /** Returns how many earlier {@link ChangeHashes} of a copy are stored, at about 30 bytes each. */
+    public int getChangeHashSlotCount() {
+        return 1 << 18;
+    }
+
     /** Returns how long table files wait for an absent member of their recipient. It exceeds the stall timeout of a balancer move. */
     public long getAbsentMemberGraceMs() {
         return 15_000;

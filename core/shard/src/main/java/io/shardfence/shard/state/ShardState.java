@@ -46,6 +46,7 @@ public final class ShardState {
     final Copies copies = new Copies();
     final ChangedKeys changedKeys;
     final ChangeRing changeRing;
+    final ChangeHashes changeHashes = new ChangeHashes(this);
     final DeleteRecords deleteRecords;
     final WriteRecords writeRecords;
     final ShardHistory history;
@@ -235,6 +236,10 @@ public final class ShardState {
         return copies;
     }
 
+    public ChangeHashes getChangeHashes() {
+        return changeHashes;
+    }
+
     public Loads getLoads() {
         return loads;
     }
@@ -382,12 +387,16 @@ public final class ShardState {
             report.setAwaitedShard(copy.outgoing ? copy.directive.getRecipient() : copy.directive.getDonor());
         }
         if (copy.isFrozen()) {
-            report.setFreezePosition(copy.changeCount).setLastChange(copy.lastChange);
+            report.setFreezePosition(copy.changeCount)
+                    .setLastChange(copy.lastChange)
+                    .setChangeHash(copy.changeHash.getValue());
         } else if (copy.state == CopyState.COPY_STATE_PREPARED && copies.findGap(copy.getId()) != null) {
             // Possibly no replica has the rows, so this one issues no receipt.
             report.setState(CopyState.COPY_STATE_MISMATCH);
         } else if (copy.state == CopyState.COPY_STATE_PREPARED) {
-            report.setFreezePosition(copy.cursor.getChangeCount()).setLastChange(copy.cursor.getLastChange());
+            report.setFreezePosition(copy.cursor.getChangeCount())
+                    .setLastChange(copy.cursor.getLastChange())
+                    .setChangeHash(copy.prepare.getChangeHash());
         }
         return report;
     }

@@ -39,6 +39,8 @@ final class StoreKeys {
     static final byte CHANGED_KEY = 'k';
     /** Keyed by copy id and slot. See {@link ChangeRing}. */
     static final byte CHANGE_SLOT = 'c';
+    /** Keyed by copy id and slot. See {@link ChangeHashes}. */
+    static final byte CHANGE_HASH = 'h';
 
     /** Keyed as rows are, with a row version in place of the storage id. */
     static final byte DELETE_RECORD = 'd';

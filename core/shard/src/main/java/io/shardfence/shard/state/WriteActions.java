@@ -10,11 +10,14 @@ import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.Result;
 import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.Row;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The model's Write. Ownership, the freeze and duplicates are all checked here, in log order. */
 public final class WriteActions {
     private final ShardState state;
+    /** Of the changes that the present write has made to the chunks of a copy. */
+    private long effectHash;
 
     public WriteActions(ShardState state) {
         this.state = state;
@@ -54,6 +57,7 @@ public final class WriteActions {
         boolean isTransaction = Transactions.isTransaction(write.getKind());
         Result result;
         if (code == null) {
+            effectHash = 0;
             result = isTransaction
                     ? applyTransaction(write, row, extent, copy)
                     : toResult(
@@ -61,6 +65,10 @@ public final class WriteActions {
                                     ? BulkLoad.insertRows(state, write)
                                     : changeRow(write, row, extent, copy));
             state.writeRecords.add(write, row.chunk(), result);
+            // Even a DELETE depends on the row, because it counts as a change only if there was one.
+            if (copy != null && write.getKind() != OperationKind.OPERATION_KIND_SET) {
+                state.changeHashes.recordWrite(copy, effectHash);
+            }
         } else if (isTransaction && (code == ResultCode.RESULT_CODE_OK || code == ResultCode.RESULT_CODE_NO_MATCH)) {
             state.env.tracer().hitProbe(ShardProbe.TRANSACTION_RETRIED);
             result = state.writeRecords.getRecordedResult(write);
@@ -147,6 +155,7 @@ public final class WriteActions {
             copy.growthBytes += growthBytes;
             RecentChanges.Change change = state.changedKeys.recordChange(copy, row, copy.changeCount++, value);
             state.changeRing.recordChange(copy, change);
+            effectHash = ChangeHashes.extendHash(effectHash, Objects.requireNonNull(change.checksum()));
             copy.changeByteCount += change.rowBytes();
             copy.lastChange = state.history.getCurrentEntry();
             state.markCheckpointChanged();

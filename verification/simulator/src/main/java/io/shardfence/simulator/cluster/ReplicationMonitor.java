@@ -31,6 +31,7 @@ final class ReplicationMonitor {
     private final Long2LongOpenHashMap lastPositions = new Long2LongOpenHashMap();
     private final Long2IntOpenHashMap leaders = new Long2IntOpenHashMap();
     private final LongOpenHashSet copyIdsWithGap = new LongOpenHashSet();
+    private final LongOpenHashSet divergentShards = new LongOpenHashSet();
     private final CopiedRows copiedRows = new CopiedRows();
 
     private record CoordinatorStep(long term, CoordinatorAction action, boolean accepted) {}
@@ -52,12 +53,18 @@ final class ReplicationMonitor {
     }
 
     void onShardEntry(SimulatedNode node, int shard, long index, ShardEntry entry, boolean accepted) {
+        if (node.isDivergent(shard)) {
+            divergentShards.add(shard);
+        }
         ShardState state = Objects.requireNonNull(node.findShardState(shard));
         checkCopyFailure(state, entry, accepted);
         checkClusterVersion(node, state, entry);
         ShardStep step = new ShardStep(entry, accepted, computeStateDigest(state));
-        if (checkAgreement(
-                node, shard, index, index, shardSteps.putIfAbsent(index << GROUP_BITS | shard, step), step)) {
+        ShardStep expected = shardSteps.putIfAbsent(index << GROUP_BITS | shard, step);
+        if (expected != null && divergentShards.contains(shard)) {
+            step = new ShardStep(entry, expected.accepted(), expected.stateDigest());
+        }
+        if (checkAgreement(node, shard, index, index, expected, step)) {
             observers.forEach(observer -> observer.onShardEntry(node, state, entry, accepted));
         }
         if (entry.hasDirective()) {
@@ -141,6 +148,7 @@ final class ReplicationMonitor {
                     copy.getMoveId(),
                     copy.getState().getNumber(),
                     copy.getChangeCount(),
+                    copy.getChangeHash().getValue(),
                     copy.getCursor().getChangeCount());
         }
         return digest;

@@ -41,6 +41,7 @@ public final class SimulatedNode {
     private final NodeInfo info;
     private FakeDisk disk;
     private boolean hasWrongRows;
+    private int divergentShard = -1;
     private FakeProcess process;
     private @Nullable CoordinatorNode coordinator;
     private @Nullable ServerNode server;
@@ -143,6 +144,15 @@ public final class SimulatedNode {
     /** Declares that a script has changed this node's stored rows, so that no invariant takes them for the right ones. */
     public void markWrongRows() {
         hasWrongRows = true;
+    }
+
+    /** Declares that writes will meet this node's wrong rows, so that the replicas of {@code shard} need agree only on their entries. */
+    public void markDivergentShard(int shard) {
+        divergentShard = shard;
+    }
+
+    boolean isDivergent(int shard) {
+        return shard == divergentShard;
     }
 
     boolean hasWrongRows() {
