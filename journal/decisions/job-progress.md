@@ -56,6 +56,18 @@ Waiting for the witness shards does not cover a rollback of all disks. So each c
 | `RunningJob`: notices | Logged with the next records |
 | The cleanup after a job's end | Memory, as before. The next backup discards what a failover has left. |
 
+## The leader's other timers
+
+A model that read the code named four more. The cluster has one further clock with records for them, `LeaderContext.timers`, which `record_time` entries log. It costs nothing while it has no record.
+Each of the first three has a test in `LeaderTimersTest` that fails without it.
+
+| Field | With a new leader every 3 s | Decision |
+|---|---|---|
+| `RecipientHealth`: 15 s after a stalled freeze | The next leader froze the chunks again at once. | Record |
+| `PinnedChunks`: 10 minutes for separated hot chunks | The balancer moved the hot chunk again. | Record |
+| `DiskSizes`: 10 minutes before a smaller disk counts | It never counted. | Record |
+| `ReplicaRepair`: 10 s of idleness before an optional move that lacks room is given up, and 90 s for unsteady servers | By reading, the move stays pending. | **Not fixed.** The time alone would not help: the drafted targets and the servers that were given up are the plan's `Backlog`, and a new leader's first draft restarts the time. No repair or removal waits for it. |
+
 ## The simulator
 
 `LongJobRun` has 16 scenarios, with a step-down or crash of the leader every 1 to 3 s. Without this change 12 fail, among them those of backups-12 and backups-5. The slow verification, merge, prune and import passed already.

@@ -27,6 +27,7 @@ public record LeaderContext(
         ShardReports reports,
         NodeLiveness liveness,
         ClusterClock clock,
+        DriverRecords timers,
         IntSet laggingShards,
         StopPriority stopPriority) {
     /** Fewer shards are all visited within about a millisecond. */
@@ -49,6 +50,7 @@ public record LeaderContext(
                 reports,
                 liveness,
                 new ClusterClock(env.scheduler(), rules, replica, state::getTimeUs),
+                new DriverRecords(env.scheduler(), state.getLeaderTimers()),
                 new IntRBTreeSet(),
                 new StopPriority(env.scheduler()));
     }

@@ -39,7 +39,20 @@ public final class Proposer {
         return UnknownFields.discardFields(entry).toByteString();
     }
 
+    /** Must run at each tick. It logs the cluster time and the leader's timers. */
     public void logTimeIfNeeded() {
+        context.timers().advanceClock(true);
+        context.timers().removeExpiredRecords();
+        if (DriverRecords.areLogged(context.state().getTopology())) {
+            context.timers()
+                    .logIfDue(
+                            context.state().getLeaderTimers(),
+                            (update, onApplied) -> submitAction(
+                                    CoordinatorAction.newBuilder()
+                                            .setRecordTime(true)
+                                            .setTimerUpdate(update),
+                                    result -> onApplied.run()));
+        }
         if (context.clock().needsLogging() && !loggingTime) {
             loggingTime = true;
             submitAction(CoordinatorAction.newBuilder().setRecordTime(true), result -> loggingTime = false);

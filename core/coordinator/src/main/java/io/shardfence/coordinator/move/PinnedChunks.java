@@ -7,29 +7,27 @@ import java.util.TreeMap;
 /** The hot chunks that were recently separated. The balancer evens out their bytes with other chunks, or it would rejoin them. */
 public final class PinnedChunks {
     private static final long DURATION_MS = 600_000;
+    /** With the chunk. The record's number is the cluster's chunk count, because a split voids the pin. */
+    private static final String RECORD_PREFIX = "pinned-chunk-";
 
     private final LeaderContext context;
-    private final Map<Integer, Pin> pinsByChunk = new TreeMap<>();
-
-    /** A split voids it. */
-    private record Pin(int chunkCount, long expiryMs) {}
 
     PinnedChunks(LeaderContext context) {
         this.context = context;
     }
 
     public void pinChunk(int chunk) {
-        pinsByChunk.values().removeIf(pin -> !isInForce(pin));
-        pinsByChunk.put(
-                chunk, new Pin(context.state().getTopology().getChunkCount(), context.getNowMs() + DURATION_MS));
+        context.timers().putExpiringRecord(RECORD_PREFIX + chunk, getChunkCount(), DURATION_MS);
     }
 
     public boolean isPinned(int chunk) {
-        Pin pin = pinsByChunk.get(chunk);
-        return pin != null && isInForce(pin);
+        return context.timers()
+                .findRecord(RECORD_PREFIX, chunk)
+                .filter(pin -> pin.getNumber() == getChunkCount())
+                .isPresent();
     }
 
-    private boolean isInForce(Pin pin) {
-        return pin.chunkCount() == context.state().getTopology().getChunkCount() && context.getNowMs() < pin.expiryMs();
+    private int getChunkCount() {
+        return context.state().getTopology().getChunkCount();
     }
 }

@@ -23,10 +23,11 @@ public final class RecipientHealth {
     private static final long UPDATE_INTERVAL_MS = 250;
     /** Three times the timeout of a freeze, so a recipient that never prepares blocks chunks for at most a quarter of the time. */
     private static final long STALL_BACKOFF_MS = 15_000;
+    /** With the shard, which is also the record's number. */
+    private static final String BACKOFF_RECORD_PREFIX = "stalled-freeze-";
 
     private final LeaderContext context;
     private final IntSortedSet avoidedShards = new IntRBTreeSet();
-    private final Int2LongSortedMap backoffEndsMsByShard = new Int2LongRBTreeMap();
     private long updateTimeMs = Long.MIN_VALUE;
 
     RecipientHealth(LeaderContext context) {
@@ -39,8 +40,7 @@ public final class RecipientHealth {
 
     /** Records that a donor's chunks were frozen until the timeout, because {@code recipient} did not prepare. */
     void recordStalledFreeze(int recipient) {
-        backoffEndsMsByShard.values().removeIf(endMs -> endMs <= context.getNowMs());
-        backoffEndsMsByShard.put(recipient, context.getNowMs() + STALL_BACKOFF_MS);
+        context.timers().putExpiringRecord(BACKOFF_RECORD_PREFIX + recipient, recipient, STALL_BACKOFF_MS);
     }
 
     /** Returns whether a new move should go to another shard. Unlike {@link #isAvoided}, a stalled freeze does not affect open moves. */
@@ -49,7 +49,7 @@ public final class RecipientHealth {
     }
 
     private boolean isBackingOff(int shard) {
-        return backoffEndsMsByShard.containsKey(shard) && context.getNowMs() < backoffEndsMsByShard.get(shard);
+        return context.timers().findRecord(BACKOFF_RECORD_PREFIX, shard).isPresent();
     }
 
     public Optional<String> explainWait() {
@@ -57,11 +57,10 @@ public final class RecipientHealth {
                 .intStream()
                 .mapToObj(WaitReasons::explainAbsentMember)
                 .findFirst()
-                .or(() -> backoffEndsMsByShard
-                        .keySet()
-                        .intStream()
-                        .filter(this::isBackingOff)
-                        .mapToObj(shard -> "the next attempt with shard " + shard + ", whose last cutover timed out")
+                .or(() -> context.timers().listRecords().stream()
+                        .filter(record -> record.getId().startsWith(BACKOFF_RECORD_PREFIX))
+                        .map(record ->
+                                "the next attempt with shard " + record.getNumber() + ", whose last cutover timed out")
                         .findFirst());
     }
 

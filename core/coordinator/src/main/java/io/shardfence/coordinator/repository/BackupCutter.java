@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.repository;
 
+import io.shardfence.coordinator.context.DriverRecords;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.state.CoordinatorProbe;
 import io.shardfence.protocol.Limits;

@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.repository;
 
+import io.shardfence.coordinator.context.DriverRecords;
 import io.shardfence.protocol.wire.Job;
 
 /**

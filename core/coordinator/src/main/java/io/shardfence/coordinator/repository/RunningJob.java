@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.repository;
 
+import io.shardfence.coordinator.context.DriverRecords;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.context.Proposer;
 import io.shardfence.coordinator.state.ActionResult;
@@ -32,12 +33,6 @@ import org.jspecify.annotations.Nullable;
 /** A driver's access to its job: the logged record, the steps that change it, and its {@link DriverRecords}. */
 public final class RunningJob {
     private static final int MAX_TEXT_LENGTH = 2_048;
-    /** A change of the leader loses the driver's records of at most this long. */
-    private static final long RECORD_INTERVAL_MS = 250;
-    /** If no record has changed, the clock is logged so often that a change of the leader loses at most this share of a leadership. */
-    private static final int LEADERSHIP_PER_CLOCK_INTERVAL = 8;
-
-    private static final long MAX_CLOCK_INTERVAL_MS = 5_000;
     /** A waiting backup keeps its cut pinned, which costs disk space. */
     private static final long MAX_TOKEN_WAIT_MS = 12 * 3_600_000L;
     /** Its number is the hash of the token that has expired. */
@@ -50,9 +45,6 @@ public final class RunningJob {
     private final Runnable advanceRequester;
     private final Set<String> unloggedNotices = new LinkedHashSet<>();
     private final DriverRecords records;
-    private final long startMs;
-    private long nextUpdateMs;
-    private boolean hasUnappliedUpdate;
     private @Nullable JobProgress progress;
     private String waitReason = "";
     private String stopId = "";
@@ -69,9 +61,7 @@ public final class RunningJob {
         this.secrets = secrets;
         this.job = job;
         this.advanceRequester = advanceRequester;
-        records = new DriverRecords(context.env().scheduler(), job.getRepositoryJob());
-        startMs = context.getNowMs();
-        nextUpdateMs = startMs + RECORD_INTERVAL_MS;
+        records = new DriverRecords(context.env().scheduler(), job.getRepositoryJob().getDriverState());
     }
 
     public LeaderContext getContext() {
@@ -201,9 +191,8 @@ public final class RunningJob {
         return records;
     }
 
-    /** Below version 9 the records stay in this leader's memory. */
     boolean logsRecords() {
-        return Topologies.getClusterVersion(context.state().getTopology()) >= VersionRange.VERSION_9;
+        return DriverRecords.areLogged(context.state().getTopology());
     }
 
     /** As {@link #logStep}, together with all records. */
@@ -214,7 +203,7 @@ public final class RunningJob {
     /** Logs the records that have changed. The driver does not advance until they are applied. */
     void logRecords() {
         if (logsRecords()) {
-            logStep(JobStep.newBuilder().setDriverUpdate(records.createUpdate(getRecord())));
+            logStep(JobStep.newBuilder().setDriverUpdate(records.createUpdate(getRecord().getDriverState())));
         } else {
             requestAdvance();
         }
@@ -222,21 +211,14 @@ public final class RunningJob {
 
     /** Logs the clock, the records that have changed and the notices, if that is due. The driver does not wait for it. */
     void logRecordsIfDue() {
-        long nowMs = context.getNowMs();
-        if (nowMs < nextUpdateMs || hasUnappliedUpdate || hasUnappliedStep() || !logsRecords()) {
-            return;
-        }
-        nextUpdateMs = nowMs + RECORD_INTERVAL_MS;
-        DriverUpdate update = records.createUpdate(getRecord());
-        long clockIntervalMs = Math.min(MAX_CLOCK_INTERVAL_MS, (nowMs - startMs) / LEADERSHIP_PER_CLOCK_INTERVAL);
-        boolean isClockDue = !records.listRecords().isEmpty()
-                && update.getClockMs() - getRecord().getClockMs() > clockIntervalMs;
-        if (isClockDue || update.getRecordsCount() > 0 || update.getRemovedIdsCount() > 0) {
-            JobStep.Builder step = JobStep.newBuilder().setDriverUpdate(update);
-            hasUnappliedUpdate = true;
-            proposer.submitAction(
-                    CoordinatorAction.newBuilder().setJobStep(addJobAndNotices(step)),
-                    result -> hasUnappliedUpdate = false);
+        if (!hasUnappliedStep() && logsRecords()) {
+            records.logIfDue(
+                    getRecord().getDriverState(),
+                    (update, onApplied) -> proposer.submitAction(
+                            CoordinatorAction.newBuilder()
+                                    .setJobStep(addJobAndNotices(
+                                            JobStep.newBuilder().setDriverUpdate(update))),
+                            result -> onApplied.run()));
         }
     }
 

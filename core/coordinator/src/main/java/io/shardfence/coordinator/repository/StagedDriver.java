@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.repository;
 
+import io.shardfence.coordinator.context.DriverRecords;
 import com.google.protobuf.ByteString;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.protocol.Outcomes;

@@ -1,5 +1,10 @@
 package io.shardfence.coordinator.space;
 
+import java.util.TreeSet;
+import io.shardfence.coordinator.context.DriverRecords;
+import java.util.Set;
+import java.util.stream.Collectors;
+import io.shardfence.protocol.wire.DriverRecord;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.DiskReport;
@@ -27,14 +32,17 @@ public final class DiskSizes {
 
     private static final double MIN_SHRINKAGE = 1.25;
 
+    /** With the disk, which has measured at most the record's number since the record began. */
+    private static final String SHRINKAGE_RECORD_PREFIX = "shrunk-disk-";
+
     private final LeaderContext context;
-    private final Map<Disk, Shrinkage> shrinkages = new LinkedHashMap<>();
 
     /** Servers that agree in these probably share a file system. */
-    private record Disk(String host, long capacityBytes) {}
-
-    /** A disk has measured at most {@code maxSize} since {@code sinceMs}. */
-    private record Shrinkage(long sinceMs, long maxSize) {}
+    private record Disk(String host, long capacityBytes) {
+        String getRecordId() {
+            return SHRINKAGE_RECORD_PREFIX + host + "-" + capacityBytes;
+        }
+    }
 
     public DiskSizes(LeaderContext context) {
         this.context = context;
@@ -44,12 +52,17 @@ public final class DiskSizes {
     public List<DiskSize> planUpdate() {
         Topology topology = context.state().getTopology();
         Map<Disk, List<Integer>> serversByDisk = groupServersByDisk();
-        shrinkages.keySet().retainAll(serversByDisk.keySet());
-        if (context.state().getMovesInFlight() > 0
-                || context.state().membership.getTransitionalShards().stream()
-                        .anyMatch(Topologies::isChangingReplicas)) {
-            shrinkages.clear();
-        }
+        boolean isQuiet = context.state().getMovesInFlight() == 0
+                && context.state().membership.getTransitionalShards().stream()
+                        .noneMatch(Topologies::isChangingReplicas);
+        Set<String> reportedIds =
+                serversByDisk.keySet().stream().map(Disk::getRecordId).collect(Collectors.toCollection(TreeSet::new));
+        // A leader that has just started may have no report of a disk yet.
+        context.timers()
+                .removeRecords(record -> record.getId().startsWith(SHRINKAGE_RECORD_PREFIX)
+                        && !(isQuiet
+                                && (reportedIds.contains(record.getId())
+                                        || context.liveness().isStarting())));
         Map<Integer, DiskSize> recorded = new LinkedHashMap<>();
         topology.getDiskSizesList().stream()
                 .filter(size -> context.state().membership.findNode(size.getNode()) != null)
@@ -62,7 +75,7 @@ public final class DiskSizes {
                     .mapToLong(DiskSize::getByteCount)
                     .max()
                     .orElse(0);
-            long size = chooseSize(disk, recordedSize, measureSize(disk, servers));
+            long size = chooseSize(disk, recordedSize, measureSize(disk, servers), isQuiet);
             servers.stream()
                     .filter(server -> recordedSize == 0
                             || recorded.getOrDefault(server, DiskSize.getDefaultInstance())
@@ -85,16 +98,17 @@ public final class DiskSizes {
                 <= MIN_GROWTH * (double) Math.min(recordedBytes, capacityBytes);
     }
 
-    private long chooseSize(Disk disk, long recordedSize, long measuredSize) {
+    private long chooseSize(Disk disk, long recordedSize, long measuredSize, boolean isQuiet) {
+        DriverRecords timers = context.timers();
         if (MIN_SHRINKAGE * (double) measuredSize >= (double) recordedSize) {
-            shrinkages.remove(disk);
+            timers.removeRecord(disk.getRecordId());
             return (double) measuredSize > MIN_GROWTH * (double) recordedSize ? measuredSize : recordedSize;
+        } else if (!isQuiet) {
+            return recordedSize;
         }
-        Shrinkage shrinkage = shrinkages.merge(
-                disk,
-                new Shrinkage(context.getNowMs(), measuredSize),
-                (earlier, latest) -> new Shrinkage(earlier.sinceMs(), Math.max(earlier.maxSize(), latest.maxSize())));
-        return context.getNowMs() - shrinkage.sinceMs() >= QUIET_PERIOD_MS ? shrinkage.maxSize() : recordedSize;
+        DriverRecord.Builder shrinkage = timers.editRecord(disk.getRecordId());
+        timers.putRecord(shrinkage.setNumber(Math.max(shrinkage.getNumber(), measuredSize)));
+        return timers.getElapsedMs(disk.getRecordId()) >= QUIET_PERIOD_MS ? shrinkage.getNumber() : recordedSize;
     }
 
     private Map<Disk, List<Integer>> groupServersByDisk() {

@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.state;
 
+import io.shardfence.protocol.wire.DriverState;
 import io.shardfence.protocol.Defaults;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.Protos;
@@ -72,6 +73,7 @@ public final class ClusterState implements CoordinatorView {
     private final String clusterId;
     private Settings settings;
     private final Map<CopyBottleneck, CopyRate> copyRates = new EnumMap<>(CopyBottleneck.class);
+    private DriverState leaderTimers;
     private boolean initialized;
     private boolean rolledBack;
     private long scrubRequestCount;
@@ -84,6 +86,7 @@ public final class ClusterState implements CoordinatorView {
         decisions = new DecisionHistory(context.store, checkpoint);
         rolledBack = checkpoint.getRolledBack();
         scrubRequestCount = checkpoint.getScrubRequestCount();
+        leaderTimers = checkpoint.getLeaderTimers();
         clusterId = checkpoint.getClusterId();
         // A checkpoint of data directory 2 or 3 has no latency budget, and one up to 4 no split size.
         settings = Settings.newBuilder()
@@ -178,6 +181,9 @@ public final class ClusterState implements CoordinatorView {
                 .setSettings(settings)
                 .addAllRules(placementRules.describeRules())
                 .addAllTimeline(timeline.getEvents());
+        if (!leaderTimers.equals(DriverState.getDefaultInstance())) {
+            checkpoint.setLeaderTimers(leaderTimers);
+        }
         decisions.saveCheckpoint(checkpoint);
         membership.saveCheckpoint(checkpoint);
         discardedCoordinators.saveCheckpoint(checkpoint);
@@ -190,6 +196,10 @@ public final class ClusterState implements CoordinatorView {
         volumes.saveCheckpoint(checkpoint);
         repairApprovals.saveCheckpoint(checkpoint);
         return recovery.getRecord().hasHistory() ? checkpoint.setRecovery(recovery.getRecord()) : checkpoint;
+    }
+
+    public DriverState getLeaderTimers() {
+        return leaderTimers;
     }
 
     public void setListener(StateListener listener) {
@@ -294,6 +304,9 @@ public final class ClusterState implements CoordinatorView {
             case RECORD_TIME -> {
                 discardedCoordinators.addUnmatched(action.getUnmatchedCoordinatorsList());
                 holds.markFinished(action.getFinishedStopIdsList());
+                if (action.hasTimerUpdate()) {
+                    leaderTimers = DriverStates.applyUpdate(leaderTimers, action.getTimerUpdate());
+                }
                 yield ActionResult.of(holds.recordAges(action.getHoldAgesList()));
             }
             case CLOSE_MOVE -> ActionResult.of(moves.closeMove(action.getCloseMove()));

@@ -101,7 +101,7 @@ final class RepositoryJobActions {
             record.setMarker(step.getMarker());
         }
         if (step.hasDriverUpdate()) {
-            applyDriverUpdate(record, step.getDriverUpdate());
+            record.setDriverState(DriverStates.applyUpdate(record.getDriverState(), step.getDriverUpdate()));
         }
         if (step.hasProgress()) {
             job.setProgress(step.getProgress());
@@ -156,16 +156,6 @@ final class RepositoryJobActions {
                                 "the cluster was restored from volume snapshots, after which the job may have gone on in the earlier history"));
             }
         }
-    }
-
-    private static void applyDriverUpdate(RepositoryJobRecord.Builder record, DriverUpdate update) {
-        Map<String, DriverRecord> recordsById = new LinkedHashMap<>();
-        if (!update.getReplacesAll()) {
-            record.getDriverRecordsList().forEach(earlier -> recordsById.put(earlier.getId(), earlier));
-        }
-        update.getRemovedIdsList().forEach(recordsById::remove);
-        update.getRecordsList().forEach(changed -> recordsById.put(changed.getId(), changed));
-        record.setClockMs(update.getClockMs()).clearDriverRecords().addAllDriverRecords(recordsById.values());
     }
 
     private void failJob(ActiveJob active, Outcome failure) {
