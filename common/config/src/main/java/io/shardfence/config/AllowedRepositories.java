@@ -1,13 +1,12 @@
 package io.shardfence.config;
 
 import io.shardfence.protocol.Repositories;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The cluster file's {@code allowed_repositories}. An entry allows its location and every location below it. See
@@ -37,18 +36,22 @@ public record AllowedRepositories(List<String> entries) {
     }
 
     /**
-     * Returns why {@code location} is not allowed. It resolves symbolic links, so it can block on a hung mount.
+     * Returns why {@code location} is not allowed. It resolves symbolic links, so it can wait a minute for a hung mount.
      *
      * @param endpoint the S3 endpoint that would be used, which an entry without one requires to be {@link #getDefaultEndpoint}
+     * @throws ConfigException if a hung mount leaves the answer unknown
      */
     public Optional<String> findRefusal(String location, String endpoint) {
+        return findRefusal(location, endpoint, LinkResolver.DEFAULT);
+    }
+
+    Optional<String> findRefusal(String location, String endpoint, LinkResolver resolver) {
         boolean isS3 = location.startsWith(S3_SCHEME);
+        Stream<String> candidates = entries.stream().filter(entry -> entry.startsWith(S3_SCHEME) == isS3);
         if (isWellFormed(location)
-                && entries.stream()
-                        .filter(entry -> entry.startsWith(S3_SCHEME) == isS3)
-                        .anyMatch(entry -> isS3
-                                ? containsPrefix(entry, location, endpoint)
-                                : containsDirectory(entry, location))) {
+                && (isS3
+                        ? candidates.anyMatch(entry -> containsPrefix(entry, location, endpoint))
+                        : containsDirectory(candidates.map(Path::of).toList(), Path.of(location), resolver))) {
             return Optional.empty();
         }
         return Optional.of("repository " + Repositories.formatLocation(location, isS3 ? endpoint : "")
@@ -68,23 +71,31 @@ public record AllowedRepositories(List<String> entries) {
                 && removeTrailingSlashes(endpoint).equals(removeTrailingSlashes(allowedEndpoint));
     }
 
-    private static boolean containsDirectory(String entry, String location) {
-        try {
-            return resolveLinks(Path.of(location)).startsWith(resolveLinks(Path.of(entry)));
-        } catch (IOException e) {
-            // A dangling link may lead anywhere once its target exists, and an unreadable directory may hold such a
-            // link.
+    /** The entries that match without a link come first, so that the hung mount of another entry delays nothing. */
+    private static boolean containsDirectory(List<Path> directories, Path location, LinkResolver resolver) {
+        Optional<Path> resolved = directories.isEmpty() ? Optional.empty() : resolver.resolveLinks(location);
+        if (resolved.isEmpty()) {
             return false;
         }
-    }
-
-    /** The last components of {@code path} need not exist, because the first backup creates them. */
-    private static Path resolveLinks(Path path) throws IOException {
-        Path ancestor = path;
-        while (Files.notExists(ancestor, LinkOption.NOFOLLOW_LINKS)) {
-            ancestor = Objects.requireNonNull(ancestor.getParent());
+        List<ConfigException> timeouts = new ArrayList<>();
+        for (Path directory : directories.stream()
+                .sorted(Comparator.comparing(
+                        entry -> !location.startsWith(entry) && !resolved.get().startsWith(entry)))
+                .toList()) {
+            try {
+                if (resolver.resolveLinks(directory)
+                        .filter(resolved.get()::startsWith)
+                        .isPresent()) {
+                    return true;
+                }
+            } catch (ConfigException e) {
+                timeouts.add(e);
+            }
         }
-        return ancestor.toRealPath().resolve(ancestor.relativize(path)).normalize();
+        if (!timeouts.isEmpty()) {
+            throw timeouts.get(0);
+        }
+        return false;
     }
 
     private static String removeEndpoint(String entry) {

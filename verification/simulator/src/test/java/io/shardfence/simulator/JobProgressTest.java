@@ -17,6 +17,7 @@ import io.shardfence.protocol.wire.CoordinatorAction;
 import io.shardfence.protocol.wire.DriverRecord;
 import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.JobCall;
+import io.shardfence.protocol.wire.MergeSpec;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.PruneSpec;
 import io.shardfence.protocol.wire.RepositoryTask;
@@ -34,6 +35,8 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a backup keeps through changes of the leader and through pauses. */
 class JobProgressTest implements SlowWorkers.Behavior {
@@ -50,6 +53,8 @@ class JobProgressTest implements SlowWorkers.Behavior {
     private final List<DriverRecord> loggedRecords = new ArrayList<>();
     private final List<Integer> uploadedShards = new ArrayList<>();
     private final List<CheckLayers> startedShares = new ArrayList<>();
+    private final List<String> discardedMerges = new ArrayList<>();
+    private RepositoryTask.KindCase failingMergeStep = RepositoryTask.KindCase.KIND_NOT_SET;
     private Predicate<JobCall> dropsCall = call -> false;
     private long uploadDurationMs = 1;
     private boolean failsUploads;
@@ -75,7 +80,11 @@ class JobProgressTest implements SlowWorkers.Behavior {
 
     @Override
     public SlowWorkers.Work startTask(RepositoryTask task) {
-        if (task.hasCheckLayers()) {
+        if (task.hasAbandonedMerge()) {
+            discardedMerges.add(task.getAbandonedMerge().getBackupId());
+        } else if (task.hasMergeItem() || task.hasPublishMerge()) {
+            return new SlowWorkers.Work(1, false, task.getKindCase() == failingMergeStep, () -> {});
+        } else if (task.hasCheckLayers()) {
             startedShares.add(task.getCheckLayers());
         }
         return new SlowWorkers.Work(task.getCheckLayers().getIndex() == 1 ? 90_000 : 1, false, false, () -> {});
@@ -157,6 +166,27 @@ class JobProgressTest implements SlowWorkers.Behavior {
 
         assertThat(waitForJob(Job::hasEndTimeUs).hasResult()).isTrue();
         assertThat(startedShares).hasSizeGreaterThan(2).doesNotHaveDuplicates();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"MERGE_ITEM, 1", "PUBLISH_MERGE, 0"})
+    void failedMergeIsDiscardedUnlessItHasCommitted(RepositoryTask.KindCase failingStep, int expectedCount) {
+        startCluster();
+        sendRequest(repository.createRequest(
+                "base", BeginRepositoryJobCommand.newBuilder().setBackup(BackupSpec.getDefaultInstance()), 30_000));
+        simulation.waitUntil(
+                "a backup exists", () -> !repository.listPublishedIds().isEmpty());
+        failingMergeStep = failingStep;
+
+        sendRequest(repository.createRequest(
+                JOB,
+                BeginRepositoryJobCommand.newBuilder()
+                        .setMerge(MergeSpec.newBuilder().setAll(true)),
+                2_000));
+        assertThat(waitForJob(Job::hasEndTimeUs).hasFailure()).isTrue();
+        simulation.getScheduler().runFor(10_000);
+
+        assertThat(discardedMerges).hasSize(expectedCount);
     }
 
     @Test

@@ -1,19 +1,19 @@
 package io.shardfence.coordinator.context;
 
-import io.shardfence.protocol.wire.Topology;
 import io.shardfence.protocol.Topologies;
-import io.shardfence.protocol.env.VersionRange;
-import java.util.function.BiConsumer;
-import java.util.function.Predicate;
 import io.shardfence.protocol.env.Scheduler;
+import io.shardfence.protocol.env.VersionRange;
 import io.shardfence.protocol.wire.DriverRecord;
-import io.shardfence.protocol.wire.DriverUpdate;
 import io.shardfence.protocol.wire.DriverState;
+import io.shardfence.protocol.wire.DriverUpdate;
+import io.shardfence.protocol.wire.Topology;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 
 /**
  * A clock, with timers and partial results: those of one repository job, or those of the balancer and the placement. A leadership can be
@@ -149,7 +149,8 @@ public final class DriverRecords {
         }
         nextUpdateTimeMs = nowMs + RECORD_INTERVAL_MS;
         DriverUpdate update = createUpdate(logged);
-        long clockIntervalMs = Math.min(MAX_CLOCK_INTERVAL_MS, (nowMs - creationTimeMs) / LEADERSHIP_PER_CLOCK_INTERVAL);
+        long clockIntervalMs =
+                Math.min(MAX_CLOCK_INTERVAL_MS, (nowMs - creationTimeMs) / LEADERSHIP_PER_CLOCK_INTERVAL);
         boolean isClockDue = !recordsById.isEmpty() && update.getClockMs() - logged.getClockMs() > clockIntervalMs;
         if (isClockDue || update.getRecordsCount() > 0 || update.getRemovedIdsCount() > 0) {
             hasUnappliedUpdate = true;

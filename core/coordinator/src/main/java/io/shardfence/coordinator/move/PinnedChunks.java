@@ -1,8 +1,6 @@
 package io.shardfence.coordinator.move;
 
 import io.shardfence.coordinator.context.LeaderContext;
-import java.util.Map;
-import java.util.TreeMap;
 
 /** The hot chunks that were recently separated. The balancer evens out their bytes with other chunks, or it would rejoin them. */
 public final class PinnedChunks {

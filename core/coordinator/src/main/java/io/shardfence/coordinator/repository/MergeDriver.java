@@ -1,6 +1,7 @@
 package io.shardfence.coordinator.repository;
 
 import io.shardfence.coordinator.state.ActiveJob;
+import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.JobResult;
 import io.shardfence.protocol.wire.JobStep;
 import io.shardfence.protocol.wire.MergeItem;
@@ -31,6 +32,17 @@ final class MergeDriver extends StagedDriver {
                         published -> endStage(JobStep.newBuilder().setResult(published.getResult())));
             default -> planMerge();
         }
+    }
+
+    /** Only a merge that has committed may have been published. The files of any other would stay as long as their backup's layer. */
+    @Override
+    void startCleanup(Job ended) {
+        RepositoryTask.Builder cleanup = RepositoryTask.newBuilder().setCleanUp("");
+        RepositoryJobState state = job.getRecord().getState();
+        if (state.hasMerge() && job.getRecord().getCommitTimeUs() == 0) {
+            cleanup.setAbandonedMerge(state.getMerge());
+        }
+        deleteFiles(cleanup);
     }
 
     private void planMerge() {

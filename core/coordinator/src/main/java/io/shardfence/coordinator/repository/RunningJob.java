@@ -7,12 +7,9 @@ import io.shardfence.coordinator.state.ActionResult;
 import io.shardfence.coordinator.state.ActiveJob;
 import io.shardfence.coordinator.state.CommandActions;
 import io.shardfence.protocol.Repositories;
-import io.shardfence.protocol.Topologies;
-import io.shardfence.protocol.env.VersionRange;
 import io.shardfence.protocol.wire.BeginRepositoryJobCommand;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CoordinatorAction;
-import io.shardfence.protocol.wire.DriverUpdate;
 import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.JobProgress;
 import io.shardfence.protocol.wire.JobResult;
@@ -61,7 +58,8 @@ public final class RunningJob {
         this.secrets = secrets;
         this.job = job;
         this.advanceRequester = advanceRequester;
-        records = new DriverRecords(context.env().scheduler(), job.getRepositoryJob().getDriverState());
+        records = new DriverRecords(
+                context.env().scheduler(), job.getRepositoryJob().getDriverState());
     }
 
     public LeaderContext getContext() {
@@ -203,7 +201,8 @@ public final class RunningJob {
     /** Logs the records that have changed. The driver does not advance until they are applied. */
     void logRecords() {
         if (logsRecords()) {
-            logStep(JobStep.newBuilder().setDriverUpdate(records.createUpdate(getRecord().getDriverState())));
+            logStep(JobStep.newBuilder()
+                    .setDriverUpdate(records.createUpdate(getRecord().getDriverState())));
         } else {
             requestAdvance();
         }

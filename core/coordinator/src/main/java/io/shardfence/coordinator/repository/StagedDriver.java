@@ -1,7 +1,7 @@
 package io.shardfence.coordinator.repository;
 
-import io.shardfence.coordinator.context.DriverRecords;
 import com.google.protobuf.ByteString;
+import io.shardfence.coordinator.context.DriverRecords;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.Positions;
@@ -328,16 +328,16 @@ abstract class StagedDriver implements RepositoryJobDriver {
 
     /** Deletes the job's marker, and the files of {@code abandonedBackupId} unless that is empty. After a failure they stay for a later job. */
     final void deleteFiles(String abandonedBackupId) {
+        deleteFiles(RepositoryTask.newBuilder().setCleanUp(abandonedBackupId));
+    }
+
+    /** As {@link #deleteFiles(String)}, with any {@code clean_up} task. */
+    final void deleteFiles(RepositoryTask.Builder cleanup) {
         List<Integer> servers = listUsableServers();
         if (servers.isEmpty() || job.lacksSecrets()) {
             isClean = true;
         } else {
-            runTask(
-                    RepositoryTask.newBuilder().setCleanUp(abandonedBackupId),
-                    servers,
-                    0,
-                    result -> isClean = true,
-                    failure -> isClean = true);
+            runTask(cleanup, servers, 0, result -> isClean = true, failure -> isClean = true);
         }
     }
 

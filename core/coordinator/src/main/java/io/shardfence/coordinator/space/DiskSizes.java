@@ -1,20 +1,20 @@
 package io.shardfence.coordinator.space;
 
-import java.util.TreeSet;
 import io.shardfence.coordinator.context.DriverRecords;
-import java.util.Set;
-import java.util.stream.Collectors;
-import io.shardfence.protocol.wire.DriverRecord;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.DiskReport;
 import io.shardfence.protocol.wire.DiskSize;
+import io.shardfence.protocol.wire.DriverRecord;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.Topology;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
  * Decides when the topology's disk sizes are recorded anew. Logs, files in transit and garbage only ever lower a disk's

@@ -1,6 +1,5 @@
 package io.shardfence.coordinator.state;
 
-import io.shardfence.protocol.wire.DriverState;
 import io.shardfence.protocol.Defaults;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.Protos;
@@ -21,6 +20,7 @@ import io.shardfence.protocol.wire.CopyRate;
 import io.shardfence.protocol.wire.CopyRecord;
 import io.shardfence.protocol.wire.DailyWindows;
 import io.shardfence.protocol.wire.Decision;
+import io.shardfence.protocol.wire.DriverState;
 import io.shardfence.protocol.wire.Hold;
 import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.MarkRollback;

@@ -5,8 +5,6 @@ import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.Repositories;
 import io.shardfence.protocol.wire.BeginRepositoryJobCommand;
 import io.shardfence.protocol.wire.Command;
-import io.shardfence.protocol.wire.DriverRecord;
-import io.shardfence.protocol.wire.DriverUpdate;
 import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.JobProgress;
 import io.shardfence.protocol.wire.JobRecord;
@@ -16,9 +14,7 @@ import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.RepositoryJobRecord;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Optional;
 
 /** Begins repository jobs, and applies the steps of their drivers. The log's order decides between an abort and the step that commits. */

@@ -18,7 +18,8 @@ class LeaderTimersTest {
 
     @Test
     void backoffAfterAStalledFreezeOutlastsTheLeader() {
-        CoordinatorCluster cluster = new CoordinatorCluster(Specs.createSpec(3, 8, 0).setStopped(true));
+        CoordinatorCluster cluster =
+                new CoordinatorCluster(Specs.createSpec(3, 8, 0).setStopped(true));
         cluster.shards.prepares = false;
         cluster.releaseInitialHold();
         cluster.waitUntil(() -> !cluster.shards.getFrozenMoves(0).isEmpty());

@@ -104,14 +104,23 @@ public final class RepositoryTasks {
         MergePlan plan = planned.get().toBuilder()
                 .setItemCount(Math.min(LOCAL_MERGE_ITEM_COUNT, planned.get().getPartCount()))
                 .build();
-        ParallelTasks.runTasks(
-                IntStream.range(0, plan.getItemCount())
-                        .mapToObj(index -> MergeItem.newBuilder()
-                                .setPlan(plan)
-                                .setIndex(index)
-                                .build())
-                        .toList(),
-                steps::mergeItem);
+        try {
+            ParallelTasks.runTasks(
+                    IntStream.range(0, plan.getItemCount())
+                            .mapToObj(index -> MergeItem.newBuilder()
+                                    .setPlan(plan)
+                                    .setIndex(index)
+                                    .build())
+                            .toList(),
+                    steps::mergeItem);
+        } catch (IOException | AdminException e) {
+            try {
+                steps.discardMerge(plan);
+            } catch (IOException | AdminException secondFailure) {
+                e.addSuppressed(secondFailure);
+            }
+            throw e;
+        }
         return steps.publishMerge(plan);
     }
 
@@ -150,6 +159,9 @@ public final class RepositoryTasks {
             case CLEAN_UP -> {
                 if (!task.getCleanUp().isEmpty()) {
                     catalog.discardPending(task.getCleanUp());
+                }
+                if (task.hasAbandonedMerge()) {
+                    new MergeSteps(repository).discardMerge(task.getAbandonedMerge());
                 }
                 if (!task.getRepository().getMarker().isEmpty()
                         && !task.getRepository().getKeepsMarker()) {

@@ -49,9 +49,10 @@ public final class ServerWorkers implements BackupWorkers {
     /** No upload waits for a verification. */
     private final ExecutorService verifyThreads =
             Executors.newFixedThreadPool(THREAD_COUNT, ServerWorkers::createThread);
-    /** A short merge of new layers does not wait for a long one of old layers, which has one item on each server. */
-    private final ExecutorService mergeThreads =
-            Executors.newFixedThreadPool(THREAD_COUNT, ServerWorkers::createThread);
+    /** {@link #mergeSlots} bounds those that run. */
+    private final ExecutorService mergeThreads = Executors.newCachedThreadPool(ServerWorkers::createThread);
+
+    private final MergeSlots mergeSlots = new MergeSlots();
 
     /** For the other tasks, which must not wait for one that hangs on another repository. {@code ServerTasks} bounds their number. They are short and have timeouts, so they run at normal priority. */
     private final ExecutorService taskThreads = Executors.newCachedThreadPool(ServerWorkers::createTaskThread);
@@ -102,7 +103,8 @@ public final class ServerWorkers implements BackupWorkers {
             if (limit != null && (verifies || task.hasMergeItem())) {
                 repository.limitReads(limit);
             }
-            result.set(RepositoryTasks.runForJob(repository, task));
+            result.set(
+                    task.hasMergeItem() ? runMergeItem(repository, task) : RepositoryTasks.runForJob(repository, task));
             return WorkProgress.newBuilder();
         };
         return startTask(
@@ -115,6 +117,17 @@ public final class ServerWorkers implements BackupWorkers {
                     return progress.setRejected(progress.getLacksRepository()
                             && (task.hasPlanVerify() || task.hasPlanPrune() || task.hasPlanMerge()));
                 });
+    }
+
+    private TaskResult runMergeItem(Repository repository, RepositoryTask task)
+            throws IOException, InterruptedException {
+        String merge = task.getMergeItem().getPlan().getDirectory();
+        mergeSlots.acquireSlot(merge);
+        try {
+            return RepositoryTasks.runForJob(repository, task);
+        } finally {
+            mergeSlots.releaseSlot(merge);
+        }
     }
 
     private Scheduler.Cancellable startWork(RepositoryAccess access, Consumer<WorkProgress> listener, Work work) {

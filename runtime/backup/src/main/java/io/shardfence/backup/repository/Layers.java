@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /**
  * Changes a manifest's list of layers without changing its rows. The layers from that of backup X on always have exactly the rows of X,
@@ -28,6 +29,10 @@ final class Layers {
     /** A prune keeps or deletes the files of a merge together with the newest layer that they replace. */
     static String createMergeDirectory(String backupId) {
         return FileBuffer.createUniqueName(Catalog.getDataDirectory(backupId) + MERGE_PREFIX);
+    }
+
+    static boolean isMergeDirectory(String backupId, String directory) {
+        return directory.matches(Pattern.quote(Catalog.getDataDirectory(backupId) + MERGE_PREFIX) + "-[0-9a-f]+");
     }
 
     static String getMergedLayerFile(String backupId) {

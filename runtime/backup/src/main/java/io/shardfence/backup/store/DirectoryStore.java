@@ -143,19 +143,21 @@ final class DirectoryStore implements ObjectStore {
     }
 
     @Override
-    public void deleteDirectory(String directory) throws IOException {
-        deleteTree(resolveName(directory));
+    public void deleteDirectory(String directory, Runnable onProgress) throws IOException {
+        deleteTree(resolveName(directory), onProgress);
     }
 
     @Override
     public void close() {}
 
-    private static void deleteTree(Path path) throws IOException {
+    private static void deleteTree(Path path, Runnable onProgress) throws IOException {
         try {
             if (Files.readAttributes(path, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS)
                     .isDirectory()) {
-                for (Path child : listPaths(path)) {
-                    deleteTree(child);
+                List<Path> children = listPaths(path);
+                onProgress.run();
+                for (Path child : children) {
+                    deleteTree(child, onProgress);
                 }
             }
             Files.delete(path);
@@ -164,6 +166,7 @@ final class DirectoryStore implements ObjectStore {
         } catch (DirectoryNotEmptyException e) {
             // A cancelled upload has written its last file, which the next prune deletes.
         }
+        onProgress.run();
     }
 
     private static List<Path> listPaths(Path directory) throws IOException {

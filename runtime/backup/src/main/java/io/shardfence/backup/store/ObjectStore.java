@@ -40,7 +40,12 @@ public interface ObjectStore extends AutoCloseable {
 
     void deleteFile(String name) throws IOException;
 
-    void deleteDirectory(String directory) throws IOException;
+    default void deleteDirectory(String directory) throws IOException {
+        deleteDirectory(directory, () -> {});
+    }
+
+    /** {@code onProgress} runs after each listing and each deletion. */
+    void deleteDirectory(String directory, Runnable onProgress) throws IOException;
 
     @Override
     void close();

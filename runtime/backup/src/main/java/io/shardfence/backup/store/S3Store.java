@@ -129,7 +129,7 @@ final class S3Store implements ObjectStore {
     public NavigableMap<String, Long> listFiles(String directory) throws IOException {
         NavigableMap<String, Long> sizes = new TreeMap<>();
         try {
-            listPages(directory, null)
+            listPages(directory, null, () -> {})
                     .forEach(page -> page.contents()
                             .forEach(object -> sizes.put(object.key().substring(prefix.length()), object.size())));
         } catch (SdkException e) {
@@ -142,7 +142,7 @@ final class S3Store implements ObjectStore {
     public List<String> listChildren(String directory) throws IOException {
         List<String> keys = new ArrayList<>();
         try {
-            for (ListObjectsV2Response page : listPages(directory, "/")) {
+            for (ListObjectsV2Response page : listPages(directory, "/", () -> {})) {
                 page.contents().forEach(object -> keys.add(object.key()));
                 page.commonPrefixes().forEach(child -> keys.add(child.prefix()));
             }
@@ -167,9 +167,9 @@ final class S3Store implements ObjectStore {
     }
 
     @Override
-    public void deleteDirectory(String directory) throws IOException {
+    public void deleteDirectory(String directory, Runnable onProgress) throws IOException {
         try {
-            for (ListObjectsV2Response page : listPages(directory, null)) {
+            for (ListObjectsV2Response page : listPages(directory, null, onProgress)) {
                 List<ObjectIdentifier> objects = page.contents().stream()
                         .map(object ->
                                 ObjectIdentifier.builder().key(object.key()).build())
@@ -182,6 +182,7 @@ final class S3Store implements ObjectStore {
                 if (!errors.isEmpty()) {
                     throw new IOException("cannot delete from bucket " + bucket + ": " + errors.get(0));
                 }
+                onProgress.run();
             }
         } catch (SdkException e) {
             throw createFailure("delete", directory, e);
@@ -194,7 +195,8 @@ final class S3Store implements ObjectStore {
     }
 
     /** A page of a versioned bucket can be empty although more follow, because delete markers count toward its size. */
-    private List<ListObjectsV2Response> listPages(String directory, @Nullable String delimiter) throws IOException {
+    private List<ListObjectsV2Response> listPages(String directory, @Nullable String delimiter, Runnable onPage)
+            throws IOException {
         List<ListObjectsV2Response> pages = new ArrayList<>();
         ListObjectsV2Request.Builder request = ListObjectsV2Request.builder()
                 .bucket(bucket)
@@ -203,6 +205,7 @@ final class S3Store implements ObjectStore {
         while (true) {
             ListObjectsV2Response page = retries.sendRequest(() -> client.listObjectsV2(request.build()));
             pages.add(page);
+            onPage.run();
             if (Boolean.FALSE.equals(page.isTruncated())) {
                 return pages;
             }

@@ -16,6 +16,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Gives each call a timeout. A call to a hung mount ignores interrupts, so it runs on a thread that can be left behind. */
@@ -89,10 +90,17 @@ final class TimeoutStore implements ObjectStore {
         runAction(name, timeout, () -> store.deleteFile(name));
     }
 
-    /** Has no timeout, because its duration depends on the size of a whole backup. Servers never call it. */
+    /** Its duration depends on the size of a whole backup, so the timeout applies to each listing and deletion. */
     @Override
-    public void deleteDirectory(String directory) throws IOException {
-        store.deleteDirectory(directory);
+    public void deleteDirectory(String directory, Runnable onProgress) throws IOException {
+        AtomicLong stepStartNs = new AtomicLong(System.nanoTime());
+        runCall(directory, timeout, stepStartNs, () -> {
+            store.deleteDirectory(directory, () -> {
+                stepStartNs.set(System.nanoTime());
+                onProgress.run();
+            });
+            return true;
+        });
     }
 
     @Override
@@ -119,6 +127,12 @@ final class TimeoutStore implements ObjectStore {
 
     private <T extends @Nullable Object> T runCall(String name, Duration callTimeout, Callable<T> call)
             throws IOException {
+        return runCall(name, callTimeout, new AtomicLong(System.nanoTime()), call);
+    }
+
+    /** The timeout counts from {@code startNs}, which {@code call} may advance. */
+    private <T extends @Nullable Object> T runCall(
+            String name, Duration callTimeout, AtomicLong startNs, Callable<T> call) throws IOException {
         BlockedCall blocked = BLOCKED_CALLS.get(location);
         if (blocked != null && !blocked.returned().get() && System.nanoTime() - blocked.retryTimeNs() < 0) {
             throw new IOException(blocked.failure());
@@ -132,7 +146,7 @@ final class TimeoutStore implements ObjectStore {
             }
         });
         try {
-            return result.get(callTimeout.toNanos(), TimeUnit.NANOSECONDS);
+            return awaitResult(result, callTimeout, startNs);
         } catch (ExecutionException e) {
             if (e.getCause() instanceof IOException cause) {
                 throw cause;
@@ -155,6 +169,20 @@ final class TimeoutStore implements ObjectStore {
             if (!result.isDone()) {
                 // An interrupt closes the thread's file, which waits for the file system.
                 getThreads().execute(() -> result.cancel(true));
+            }
+        }
+    }
+
+    private static <T extends @Nullable Object> T awaitResult(Future<T> result, Duration timeout, AtomicLong startNs)
+            throws ExecutionException, InterruptedException, TimeoutException {
+        while (true) {
+            long awaitedStartNs = startNs.get();
+            try {
+                return result.get(awaitedStartNs + timeout.toNanos() - System.nanoTime(), TimeUnit.NANOSECONDS);
+            } catch (TimeoutException e) {
+                if (startNs.get() == awaitedStartNs) {
+                    throw e;
+                }
             }
         }
     }

@@ -135,6 +135,28 @@ class LayerMergeTest {
         assertThatThrownBy(() -> merges.mergeItem(item)).hasMessageContaining("the merged layer is incomplete");
     }
 
+    @Test
+    void discardedMergeLeavesNoFileAndAnotherMergeWhole() throws Exception {
+        addBackup(false);
+        changeRows(100);
+        addBackup(false);
+        MergePlan failed = planMerge(true, "").orElseThrow();
+        MergePlan other = planMerge(true, "").orElseThrow();
+        merges.mergeItem(MergeItem.newBuilder().setPlan(failed).build());
+        runMerge(other);
+        List<Path> expectedFiles = listFiles(other.getDirectory());
+        assertThat(listFiles(failed.getDirectory())).isNotEmpty();
+
+        merges.discardMerge(failed);
+
+        assertThat(listFiles(failed.getDirectory())).isEmpty();
+        assertThat(listFiles(other.getDirectory())).isNotEmpty().isEqualTo(expectedFiles);
+        assertThatThrownBy(() -> merges.discardMerge(failed.toBuilder()
+                        .setDirectory(Catalog.getDataDirectory(failed.getBackupId()))
+                        .build()))
+                .hasMessageContaining("is not the directory of a merge");
+    }
+
     /** A prune that keeps the first backup would rely on those records, although nothing has read that shard's first part. */
     @Test
     void verificationRecordsNoPartThatAFullPartHides() throws Exception {

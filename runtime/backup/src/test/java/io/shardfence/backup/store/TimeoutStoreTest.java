@@ -33,4 +33,20 @@ class TimeoutStoreTest {
         assertThat(new TimeoutStore(hung, "/other", Duration.ofDays(1)).listChildren("data"))
                 .containsExactly("name");
     }
+
+    @Test
+    void deletionOfADirectoryFailsOnceItStopsAdvancing() {
+        CompletableFuture<Void> end = new CompletableFuture<>();
+        ObjectStore hung = (ObjectStore) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (proxy, method, arguments) -> {
+                    ((Runnable) arguments[1]).run();
+                    return end.join();
+                });
+        try {
+            assertThatThrownBy(() -> new TimeoutStore(hung, "/deleting", Duration.ofMillis(10)).deleteDirectory("data"))
+                    .hasMessageContaining("/deleting/data got no answer");
+        } finally {
+            end.complete(null);
+        }
+    }
 }
