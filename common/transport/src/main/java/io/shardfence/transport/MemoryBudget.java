@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A connection reserves bytes before it reads input or asks for a value. It may work ahead up to a share of the free
  * bytes, and waits in a FIFO queue for what it cannot do without. A reserve, of which an account gets only
  * a share, lets those that hold little pass those that hold much. While any connection waits, those whose clients have
- * stalled are closed. See journal/decisions/memory-budget.md.
+ * stalled are closed, and others discard what they keep between commands. See journal/decisions/memory-budget.md.
  */
 public final class MemoryBudget {
     /** What an account may always hold, so that small commands never wait. */
@@ -29,6 +29,9 @@ public final class MemoryBudget {
     static final int MAX_STALL_TICK_COUNT = 20;
     /** The same for a client that has begun a request and sends nothing at all. */
     static final int MAX_SILENT_TICK_COUNT = 4;
+
+    /** The time for which an account keeps discardable bytes while others wait. */
+    static final int MAX_DISCARDABLE_TICK_COUNT = 4;
 
     private static final int FREE_SHARE_DIVISOR = 5;
     private static final int RESERVE_DIVISOR = 16;
@@ -193,6 +196,9 @@ public final class MemoryBudget {
     private long evictStalledAccounts(long missingBytes) {
         long remainingBytes = missingBytes;
         for (Account account : List.copyOf(accounts)) {
+            if (remainingBytes > 0) {
+                remainingBytes -= account.countDiscardableTick();
+            }
             if (remainingBytes > 0 && account.countStallTick()) {
                 remainingBytes -= account.heldBytes;
                 ledger.warningLog.accept("closed a client connection that had stalled with " + account.heldBytes
@@ -220,6 +226,8 @@ public final class MemoryBudget {
         private ClientWait clientWait = ClientWait.NONE;
         private int stallTickCount;
         private int silentTickCount;
+        private @Nullable Runnable discardTask;
+        private int discardableTickCount;
 
         private Account(Runnable onAvailable, Runnable onEviction) {
             this.onAvailable = onAvailable;
@@ -292,6 +300,20 @@ public final class MemoryBudget {
             return heldBytes;
         }
 
+        /** Returns whether the account is in the queue. */
+        public boolean isWaiting() {
+            return isWaiting;
+        }
+
+        /**
+         * Sets the task that releases the bytes which the connection would keep for as long as its client likes, or null if it has
+         * none. The task runs at most once, and only while memory is short.
+         */
+        public void setDiscardTask(@Nullable Runnable task) {
+            discardableTickCount = discardTask == null ? 0 : discardableTickCount;
+            discardTask = task;
+        }
+
         /** Returns whether input that arrived without a reservation is too much to keep. */
         public boolean isOverLimit() {
             return heldBytes > GUARANTEED_BYTES && getUsedBytes() > limitBytes + limitBytes / 2;
@@ -343,6 +365,18 @@ public final class MemoryBudget {
 
         private void wakeConnection() {
             runOnLoop(executor, onAvailable);
+        }
+
+        /** Returns the bytes that the discard task has released, if it was due. */
+        private long countDiscardableTick() {
+            Runnable task = discardTask;
+            if (task == null || ++discardableTickCount <= MAX_DISCARDABLE_TICK_COUNT) {
+                return 0;
+            }
+            long previousBytes = heldBytes;
+            discardTask = null;
+            task.run();
+            return previousBytes - heldBytes;
         }
 
         /** Returns whether the client has stalled for too long. */

@@ -24,7 +24,8 @@ final class InlineCommands {
                 continue;
             }
             if (arguments.size() == maxArgumentCount) {
-                return new Request.Oversized("the arguments exceed the limit of " + maxArgumentCount);
+                return new Request.Refused(
+                        null, Reply.createError("ERR the arguments exceed the limit of " + maxArgumentCount));
             }
             ByteString argument = parseArgument(line);
             if (argument == null) {

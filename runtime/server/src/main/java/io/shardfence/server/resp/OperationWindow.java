@@ -66,6 +66,7 @@ final class OperationWindow {
 
     private final Map<QueuedOperation, Cancellable> runningWrites = new HashMap<>();
     private boolean writesCancelled;
+    private boolean readsCancelled;
     private boolean closed;
     private long nextIndex;
     private int operationCount;
@@ -111,6 +112,10 @@ final class OperationWindow {
 
     boolean isClosed() {
         return closed;
+    }
+
+    boolean areReadsCancelled() {
+        return readsCancelled;
     }
 
     void requestTurn() {
@@ -162,14 +167,18 @@ final class OperationWindow {
         }
         while (!ready.isEmpty()) {
             QueuedOperation operation = ready.element();
-            if (closed || (writesCancelled && operation.isWrite())) {
+            if (operation.isWrite() ? writesCancelled : readsCancelled) {
                 ready.remove().finishOperation(CANCELLED_RESULT);
             } else if (operation.isWrite() && outageClock.hasExpired(operation.arrivalSeconds)) {
                 ready.remove().finishOperation(EXPIRED_RESULT);
             } else if (operation.getTimeoutMs() <= 0) {
                 ready.remove().finishOperation(TIMED_OUT_RESULT);
             } else if (operation.reserveMemory()) {
+                memory.resetWait();
                 ready.remove().startOperation();
+            } else if (memory.hasWaitTimedOut()) {
+                memory.resetWait();
+                ready.remove().finishOperation(ConnectionMemory.WAIT_TIMED_OUT);
             } else {
                 return;
             }
@@ -182,9 +191,14 @@ final class OperationWindow {
         runningWrites.values().forEach(Cancellable::cancel);
     }
 
-    /** Also fails the reads that have not started, because no reply can be sent any more. */
+    /** Fails the reads that have not started, present or future, because no reply can be sent any more. */
+    void cancelReads() {
+        readsCancelled = true;
+    }
+
     void close() {
         closed = true;
+        cancelReads();
         cancelWrites();
     }
 

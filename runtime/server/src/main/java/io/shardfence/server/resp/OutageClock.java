@@ -6,8 +6,8 @@ import java.util.concurrent.TimeUnit;
 /**
  * Expires the writes that outages have kept waiting in one connection, because some clients time out without closing it.
  *
- * <p>The clock runs only during pauses of the router, and during the connection's operations that fail. So the writes of a long
- * pipeline that makes progress never expire. See journal/bugs/stock-2.md.
+ * <p>The clock runs only during pauses of the router, during the connection's operations that fail, and during its long waits for
+ * memory. So the writes of a long pipeline that makes progress never expire. See journal/bugs/stock-2.md.
  */
 final class OutageClock {
     /** Half the default timeout of Lettuce, which keeps its connection. */
@@ -21,6 +21,9 @@ final class OutageClock {
     private long failedNs;
     private long lastFailureNs;
     private long commandArrivalSeconds;
+    private long memoryWaitNs;
+    /** The same without the waits whose input may still be unread, because a connection without memory does not read ahead. */
+    private long memoryWaitNsBeforeInput;
 
     /** Consecutive input that arrived no earlier than {@code arrivalSeconds} on this clock. */
     private static final class InputRange {
@@ -52,8 +55,25 @@ final class OutageClock {
         lastFailureNs = nowNs;
     }
 
+    void recordMemoryWait(long durationNs) {
+        memoryWaitNs += durationNs;
+    }
+
+    /** Call it when the connection reads, and has parsed all input. If the next poll brings none, later input follows all waits so far. */
+    void checkForEmptySocket() {
+        if (memoryWaitNsBeforeInput != memoryWaitNs) {
+            long previousReadBytes = readBytes;
+            monitor.runAfterNextPoll(() -> {
+                if (readBytes == previousReadBytes) {
+                    memoryWaitNsBeforeInput = memoryWaitNs;
+                }
+            });
+        }
+    }
+
     void recordInput(int byteCount) {
-        long arrivalSeconds = TimeUnit.NANOSECONDS.toSeconds(failedNs + monitor.getPausedNsBeforeInput());
+        long arrivalSeconds =
+                TimeUnit.NANOSECONDS.toSeconds(failedNs + memoryWaitNsBeforeInput + monitor.getPausedNsBeforeInput());
         if (ranges.isEmpty() || ranges.getLast().arrivalSeconds != arrivalSeconds) {
             ranges.add(new InputRange(arrivalSeconds));
         }
@@ -75,6 +95,7 @@ final class OutageClock {
     }
 
     boolean hasExpired(long arrivalSeconds) {
-        return TimeUnit.NANOSECONDS.toSeconds(failedNs + monitor.getPausedNs()) - arrivalSeconds >= MAX_WAIT_SECONDS;
+        return TimeUnit.NANOSECONDS.toSeconds(failedNs + memoryWaitNs + monitor.getPausedNs()) - arrivalSeconds
+                >= MAX_WAIT_SECONDS;
     }
 }

@@ -26,7 +26,13 @@ abstract class QueryExecution implements Execution {
         }
         QueryResult result = fetchedResult;
         fetchedResult = null;
-        Reply reply = window.isClosed() ? Reply.NULL : advanceQuery(window, result);
+        Reply reply = window.areReadsCancelled() ? Reply.NULL : advanceQuery(window, result);
+        if (reply == null && !fetching && window.getMemory().hasWaitTimedOut()) {
+            reply = Reply.createError(ConnectionMemory.WAIT_TIMED_OUT);
+        }
+        if (reply != null || fetching) {
+            window.getMemory().resetWait();
+        }
         if (reply != null) {
             onReply.accept(reply);
             setHeldBytes(window, 0);

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** What the parser makes of one command's bytes. */
 sealed interface Request {
@@ -36,8 +37,12 @@ sealed interface Request {
         }
     }
 
-    /** A command that exceeds a size limit. The parser skips the rest of it, so the connection stays usable. */
-    record Oversized(String reason) implements Request {}
+    /**
+     * A command that exceeds a size limit, or for which no memory came. The parser skips the rest of it, so the connection stays usable.
+     *
+     * @param name in upper case, or null if it was not parsed
+     */
+    record Refused(@Nullable String name, Reply error) implements Request {}
 
     /** Input after which the start of the next command is unknown. The connection must close. */
     record Malformed(String reason) implements Request {}

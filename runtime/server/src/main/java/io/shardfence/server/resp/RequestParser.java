@@ -31,6 +31,9 @@ final class RequestParser {
     /** A line that is longer than this, and not yet complete, needs a reservation. */
     private static final int SHORT_LINE_BYTES = 4 << 10;
 
+    /** A command's name, or an inline line, of this length is parsed even if the wait for memory has timed out. */
+    private static final int MAX_UNREFUSED_BYTES = 16;
+
     private final ConnectionMemory memory;
     private List<ByteString> arguments = new ArrayList<>();
     private int missingArgumentCount;
@@ -128,8 +131,9 @@ final class RequestParser {
 
     private @Nullable Request parseBulkBody(ByteBuf input) {
         if (!skipping && argument == null) {
-            if (!reserveBytes(ARGUMENT_OVERHEAD_BYTES + argumentLength)) {
-                return null;
+            boolean isShortName = arguments.isEmpty() && argumentLength <= MAX_UNREFUSED_BYTES;
+            if (!reserveBytes(ARGUMENT_OVERHEAD_BYTES + argumentLength, isShortName)) {
+                return awaitingMemory ? null : refuseCommand(Reply.createError(ConnectionMemory.WAIT_TIMED_OUT));
             }
             argument = new byte[argumentLength];
         }
@@ -157,16 +161,41 @@ final class RequestParser {
         return missingArgumentCount == 0 ? new Request.Command(arguments) : null;
     }
 
-    private boolean reserveBytes(int byteCount) {
-        awaitingMemory = !memory.reserveBytes(byteCount);
-        reservedBytes += awaitingMemory ? 0 : byteCount;
-        return !awaitingMemory;
+    /**
+     * After a refusal, {@link #awaitingMemory} is false if the wait has timed out. Bytes for which {@code isRequired} holds are then
+     * taken anyway: behind a refused MULTI or EXEC, the client and the router would disagree on which commands are queued.
+     */
+    private boolean reserveBytes(int byteCount, boolean isRequired) {
+        if (!memory.reserveBytes(byteCount)) {
+            awaitingMemory = !memory.hasInputWaitTimedOut();
+            if (awaitingMemory || !isRequired) {
+                return false;
+            }
+            memory.bytes.addBytes(byteCount);
+        }
+        reservedBytes += byteCount;
+        return true;
     }
 
     private Request refuseCommand(String reason) {
+        return refuseCommand(Reply.createError("ERR " + reason));
+    }
+
+    private Request refuseCommand(Reply error) {
+        String name = arguments.isEmpty() ? null : new Request.Command(arguments).getKeyword(0);
         skipping = true;
         arguments.clear();
-        return new Request.Oversized(reason);
+        return new Request.Refused(name, error);
+    }
+
+    private Request refuseLine(Reply error) {
+        skippingLine = true;
+        return new Request.Refused(null, error);
+    }
+
+    /** Returns null while a line whose reservation was refused may wait. */
+    private @Nullable Request refuseLineAfterTimeout() {
+        return awaitingMemory ? null : refuseLine(Reply.createError(ConnectionMemory.WAIT_TIMED_OUT));
     }
 
     /** Reads a type byte, digits and CRLF. Returns the number, or INCOMPLETE or INVALID without consuming input. */
@@ -199,18 +228,18 @@ final class RequestParser {
                     input, length + 1, authenticated ? MAX_ARGUMENT_COUNT : MAX_UNAUTHENTICATED_ARGUMENT_COUNT);
         } else if (input.readableBytes() >= maxBytes) {
             String reason = "inline command exceeds the limit of " + maxBytes + " bytes";
-            skippingLine = !authenticated;
-            return authenticated ? new Request.Malformed(reason) : new Request.Oversized(reason);
+            return authenticated ? new Request.Malformed(reason) : refuseLine(Reply.createError("ERR " + reason));
         } else if (input.readableBytes() > SHORT_LINE_BYTES && reservedBytes < MAX_INLINE_BYTES) {
-            reserveBytes(MAX_INLINE_BYTES);
+            return reserveBytes(MAX_INLINE_BYTES, false) ? null : refuseLineAfterTimeout();
         }
         return null;
     }
 
     private @Nullable Request parseLine(ByteBuf input, int lineBytes, int maxArgumentCount) {
         // At most every other byte begins an argument.
-        if (!reserveBytes(lineBytes + Math.min(maxArgumentCount, lineBytes / 2) * ARGUMENT_OVERHEAD_BYTES)) {
-            return null;
+        int byteCount = lineBytes + Math.min(maxArgumentCount, lineBytes / 2) * ARGUMENT_OVERHEAD_BYTES;
+        if (!reserveBytes(byteCount, lineBytes <= MAX_UNREFUSED_BYTES)) {
+            return refuseLineAfterTimeout();
         }
         Request request = InlineCommands.parseLine(input.readSlice(lineBytes), maxArgumentCount);
         if (request == null) {

@@ -106,13 +106,14 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         this.handshake = handshake;
         this.budget = router.memoryBudget();
         this.turnTrigger = router.turns().createTrigger(this::runTurn);
-        this.memory = new ConnectionMemory(router, turnTrigger, this::abortConnection);
+        this.outageClock = new OutageClock(router.monitor());
+        this.memory =
+                new ConnectionMemory(router, channel.eventLoop(), outageClock, turnTrigger, this::abortConnection);
         this.history = new InputHistory(router.monitor());
         this.transaction = new TransactionCommands(history, memory);
         this.replayCheck = new ReplayCheck(channel.eventLoop(), router.monitor(), () -> input, turnTrigger);
         this.dispatcher = new CommandDispatcher(router, handshake, transaction, replayCheck);
         this.parser = new RequestParser(memory);
-        this.outageClock = new OutageClock(router.monitor());
         this.window =
                 new OperationWindow(router.keyspace(), caller, outageClock, memory, handshake::isRevoked, turnTrigger);
         LinkTimeout linkTimeout = new LinkTimeout(channel, router.tcpStateReader(), this::resetUnreachableConnection);
@@ -198,6 +199,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
+        window.cancelReads();
         if (!abandoned) {
             closing = true;
             window.close();
@@ -301,6 +303,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
 
     /** One turn serves all the results of a poll, so that their replies leave in one write. */
     private void runTurn() {
+        memory.beginTurn();
         int previousDepth = window.getOperationCount();
         window.startReadyOperations();
         boolean needsInput = startCommands();
@@ -319,6 +322,9 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         }
         writeReplies();
         closeDetector.startChecks();
+        if (!hasUnparsedInput() && channel.config().isAutoRead()) {
+            outageClock.checkForEmptySocket();
+        }
         boolean isInsideCommand = needsInput && (hasUnparsedInput() || transaction.isQueueing());
         memory.bytes.setClientWait(
                 replies.isWriting() ? ClientWait.OUTPUT : isInsideCommand ? ClientWait.INPUT : ClientWait.NONE);
@@ -371,6 +377,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
                 request = new Request.Malformed("the input ended inside a command");
             }
             memory.bytes.recordProgress(ClientWait.INPUT);
+            memory.resetWait();
             outageClock.recordCommand(input.readableBytes());
             history.recordCommand(input.readableBytes());
             Execution execution = createExecution(request);
@@ -434,9 +441,9 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
             String name = command.getKeyword(0);
             closing = name.equals("QUIT");
             return closing ? Execution.createImmediate(Reply.OK) : dispatcher.dispatchCommand(name, command);
-        } else if (request instanceof Request.Oversized oversized) {
+        } else if (request instanceof Request.Refused refused) {
             return handshake.isAuthenticated()
-                    ? transaction.refuseCommand(Execution.createError("ERR " + oversized.reason()))
+                    ? transaction.refuseUnparsedCommand(refused)
                     : Execution.createImmediate(Handshake.AUTH_REQUIRED);
         }
         closing = true;

@@ -7,6 +7,7 @@ import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.wire.KeyWatch;
 import io.shardfence.protocol.wire.Step;
 import io.shardfence.routing.TagTransaction;
+import io.shardfence.transport.MemoryBudget;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,6 +28,9 @@ final class TransactionCommands {
     /** What the objects of a step or a watched key take on the heap. */
     private static final int STEP_OVERHEAD_BYTES = 128;
 
+    /** A larger watch is discarded while other connections wait for memory, because its client may never end it. */
+    private static final int MAX_RETAINED_WATCH_BYTES = MemoryBudget.GUARANTEED_BYTES / 2;
+
     private static final String ABORT_PREFIX = "EXECABORT Transaction discarded because of";
     private static final Execution OK = Execution.createImmediate(Reply.OK);
     private static final Execution QUEUED = Execution.createImmediate(Reply.createStatus("QUEUED"));
@@ -36,12 +40,17 @@ final class TransactionCommands {
     private @Nullable Watch watch;
     /** Null outside MULTI. */
     private @Nullable Queue queue;
+    /**
+     * Since the last reset, the client has sent a WATCH whose keys {@link #watch} lacks: it failed, or its keys were discarded. The
+     * client may have read those keys since, so EXEC replies null.
+     */
+    private boolean hasLostWatch;
 
     /** The keys of all WATCH commands since the last reset. */
     private static final class Watch {
         final long position;
         /** A key has null until its shard has answered. */
-        final Map<ByteString, @Nullable KeyWatch> keys = new LinkedHashMap<>();
+        Map<ByteString, @Nullable KeyWatch> keys = new LinkedHashMap<>();
 
         long byteCount;
         int unsentReplyCount;
@@ -101,6 +110,7 @@ final class TransactionCommands {
 
     Execution runUnwatch() {
         clearWatch();
+        hasLostWatch = false;
         return OK;
     }
 
@@ -146,14 +156,22 @@ final class TransactionCommands {
     /** Returns {@code error}, and makes the EXEC of an open transaction fail. */
     Execution refuseCommand(Execution error) {
         if (queue != null) {
+            memory.bytes.addBytes(-queue.byteCount);
+            queue = new Queue();
             queue.hasError = true;
         }
         return error;
     }
 
+    Execution refuseUnparsedCommand(Request.Refused command) {
+        hasLostWatch |= command.name() == null || command.name().equals("WATCH");
+        return refuseCommand(Execution.createImmediate(command.error()));
+    }
+
     Execution parseExec(Request.Command command) {
         Queue ended = queue;
         Watch endedWatch = watch;
+        boolean lacksKeys = hasLostWatch;
         if (command.getArgumentCount() != 1) {
             reset();
             return Execution.createError(ABORT_PREFIX + ": wrong number of arguments for 'exec' command");
@@ -169,6 +187,8 @@ final class TransactionCommands {
             return Execution.createError(
                     ABORT_PREFIX + ": EXEC must follow the reply to a WATCH on this connection,"
                             + " or a client that reconnects could run it twice; use MSET to write the keys of a {tag} together, and send other pipelines without MULTI");
+        } else if (lacksKeys) {
+            return Execution.createImmediate(Reply.NULL_ARRAY);
         }
         TagTransaction transaction = new TagTransaction(
                 ended.steps,
@@ -190,6 +210,7 @@ final class TransactionCommands {
         }
         queue = null;
         clearWatch();
+        hasLostWatch = false;
     }
 
     private void clearWatch() {
@@ -197,6 +218,14 @@ final class TransactionCommands {
             memory.bytes.addBytes(-watch.byteCount);
         }
         watch = null;
+        memory.bytes.setDiscardTask(null);
+    }
+
+    private void discardKeys(Watch discarded) {
+        hasLostWatch = true;
+        memory.bytes.addBytes(-discarded.byteCount);
+        discarded.byteCount = 0;
+        discarded.keys = new LinkedHashMap<>();
     }
 
     /** A watch's time holds for every key of its shard, so one operation serves all of {@code keys}. */
@@ -208,17 +237,22 @@ final class TransactionCommands {
         extended.unsentReplyCount++;
         extended.byteCount += byteCount;
         memory.bytes.addBytes(byteCount);
+        if (extended.byteCount > MAX_RETAINED_WATCH_BYTES) {
+            memory.bytes.setDiscardTask(() -> discardKeys(extended));
+        }
         return (window, onReply) -> {
             window.addWatch(keys, result -> {
                 if (result.isFailure()) {
                     extended.isIncomplete = true;
                     if (isFirst && watch == extended && extended.keys.size() == keys.size()) {
+                        // The connection may now watch another tag.
                         clearWatch();
+                        hasLostWatch = true;
                     }
                     onReply.accept(Reply.createError(result));
                     return;
                 }
-                keys.forEach(key -> extended.keys.put(key, TagTransaction.createWatch(key, result)));
+                keys.forEach(key -> extended.keys.replace(key, TagTransaction.createWatch(key, result)));
                 onReply.accept(new Reply.Observed(Reply.OK, () -> {
                     extended.unsentReplyCount--;
                     extended.replyInputOffset = input.getReadOffset();
@@ -232,6 +266,7 @@ final class TransactionCommands {
         if (watch != null) {
             watch.isIncomplete = true;
         }
+        hasLostWatch = true;
         return error;
     }
 
