@@ -1,5 +1,6 @@
 package io.shardfence.protocol;
 
+import java.util.function.Predicate;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.wire.Dispute;
 import io.shardfence.protocol.wire.DisputeState;
@@ -51,13 +52,25 @@ public final class Disputes {
         return dispute.getState() == DisputeState.DISPUTE_STATE_UNDECIDED;
     }
 
+    /** Returns the highest position at which {@code range}, which must not be empty, can have a row. */
+    public static long getLastPosition(Dispute range) {
+        RowCursor end = range.getEnd();
+        return !range.hasEnd() ? -1 : end.getPosition() - (end.getKey().isEmpty() ? 1 : 0);
+    }
+
     /** Returns the refusal for a read of {@code range}, or null if it may be served. */
     public static @Nullable ResultCode findRefusal(ScrubProgress progress, Dispute range) {
+        return findRefusal(progress, range, dispute -> true);
+    }
+
+    /** As above, but a dispute that overlaps {@code range} counts only if it passes {@code filter}. */
+    public static @Nullable ResultCode findRefusal(ScrubProgress progress, Dispute range, Predicate<Dispute> filter) {
         ResultCode refusal = null;
         for (Dispute dispute : progress.getDisputesList()) {
             if (blocksReads(dispute)
                     && isBeforeEnd(dispute.getFrom(), range)
-                    && isBeforeEnd(range.getFrom(), dispute)) {
+                    && isBeforeEnd(range.getFrom(), dispute)
+                    && filter.test(dispute)) {
                 if (isUndecided(dispute)) {
                     return ResultCode.RESULT_CODE_REPLICAS_DIFFER;
                 }
@@ -118,6 +131,7 @@ public final class Disputes {
                             index - 1,
                             disputes.get(index - 1).toBuilder()
                                     .setFrom(first.getFrom())
+                                    .clearMapVersion()
                                     .build());
                 });
     }

@@ -312,8 +312,7 @@ public final class QueryHandler {
                             .toList();
             RowCursor next = page.next() != null ? page.next() : afterEnd;
             long position = request.getFrom().getPosition();
-            ResultCode refusal = Disputes.findRefusal(
-                    state.getScrub(),
+            ResultCode refusal = state.findDisputeRefusal(
                     request.hasEndKey()
                             ? Disputes.createRange(position, position)
                             : Disputes.createRange(request.getFrom(), next));

@@ -344,7 +344,7 @@ public final class OperationHandler {
             return true;
         }
         ResultCode refusal =
-                Disputes.findRefusal(state.getScrub(), Disputes.createRange(row.position(), row.position()));
+                state.findDisputeRefusal(Disputes.createRange(row.position(), row.position()));
         if (refusal != null) {
             sendResult(pending, refusal);
         }

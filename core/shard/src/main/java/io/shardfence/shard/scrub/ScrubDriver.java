@@ -295,8 +295,15 @@ public final class ScrubDriver {
             if (dispute.hasEnd()) {
                 entry.setEnd(dispute.getEnd());
             }
+        } else if (isBeforeUndecidedRow(entry.getFrom())) {
+            // A step that differs becomes a dispute as a whole, so it must not include the chunks that have arrived since.
+            entry.setExtentCount(1);
         }
         proposeStep(entry, dispute);
+    }
+
+    private boolean isBeforeUndecidedRow(RowCursor cursor) {
+        return Disputes.findRefusal(state.getScrub(), Disputes.createRange(cursor, null)) != null;
     }
 
     private void proposeStep(ScrubStep.Builder entry, @Nullable Dispute dispute) {

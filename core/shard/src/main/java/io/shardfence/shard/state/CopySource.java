@@ -204,7 +204,7 @@ public final class CopySource {
         return state.getScrub().getDisputesCount() > 0
                 && copy.ranges.stream()
                         .anyMatch(range ->
-                                Disputes.findRefusal(state.getScrub(), getPositions(range.getStart(), range.getEnd()))
+                                state.findDisputeRefusal(getPositions(range.getStart(), range.getEnd()))
                                         != null);
     }
 

@@ -1,5 +1,8 @@
 package io.shardfence.shard.state;
 
+import io.shardfence.protocol.Disputes;
+import io.shardfence.protocol.wire.Dispute;
+import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.TokenRedemptions;
@@ -200,7 +203,27 @@ public final class ShardState {
     /** Only an applied entry may call it. */
     public void setScrub(ScrubProgress progress) {
         markCheckpointChanged();
-        scrub = progress;
+        ScrubProgress.Builder applied = progress.toBuilder();
+        if (getClusterVersion() >= VersionRange.VERSION_9) {
+            applied.getDisputesBuilderList().stream()
+                    .filter(dispute -> !dispute.hasMapVersion())
+                    .forEach(dispute -> dispute.setMapVersion(mapVersion));
+        }
+        scrub = applied.build();
+    }
+
+    /** Returns the refusal for a read of {@code range}, or null if no dispute covers one of its owned rows. */
+    public @Nullable ResultCode findDisputeRefusal(Dispute range) {
+        return Disputes.findRefusal(scrub, range, dispute -> {
+            int firstChunk = Math.max(
+                    space.getChunk(range.getFrom().getPosition()),
+                    space.getChunk(dispute.getFrom().getPosition()));
+            int lastChunk = Math.min(
+                    space.getChunk(Disputes.getLastPosition(range)), space.getChunk(Disputes.getLastPosition(dispute)));
+            return !dispute.hasMapVersion()
+                    || ownership.getOwnedExtents(firstChunk, Math.max(firstChunk, lastChunk) + 1).stream()
+                            .anyMatch(extent -> extent.mapVersion() <= dispute.getMapVersion());
+        });
     }
 
     /** Only an applied entry may call it. */
