@@ -61,4 +61,4 @@ The records of earlier deletes, which incremental backups need, are confirmed in
 If the digests differ, the batch is discarded and the copy stops advancing. Nothing is deleted. The leader logs an error, `status` and the metric `copy_mismatches_total` count it, and the [scrub](../../docs/operating/scrub.md#findings)
 compares that range on all replicas and has the wrong one rebuilt. The copy then resumes at its cursor, unless the balancer has aborted its move meanwhile.
 
-A row that changes during the copy is instead compared with the checksum that its write left in the record of changed keys. That needs no other replica, so neither a freeze nor a stop waits for one.
+A row that changes during the copy is instead compared with the checksum that its write left in the record of changed keys. That needs no other replica, so neither a freeze nor a stop waits for one. That proved [insufficient](change-confirmation.md).

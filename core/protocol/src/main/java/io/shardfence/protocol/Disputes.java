@@ -1,6 +1,5 @@
 package io.shardfence.protocol;
 
-import java.util.function.Predicate;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.wire.Dispute;
 import io.shardfence.protocol.wire.DisputeState;
@@ -10,6 +9,7 @@ import io.shardfence.protocol.wire.ScrubProgress;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 

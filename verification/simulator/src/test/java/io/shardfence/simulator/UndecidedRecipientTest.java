@@ -1,7 +1,5 @@
 package io.shardfence.simulator;
 
-import io.shardfence.protocol.wire.Command;
-import io.shardfence.protocol.wire.StartScrubCommand;
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,8 +7,10 @@ import io.shardfence.checker.OperationType;
 import io.shardfence.client.DataResult;
 import io.shardfence.fakes.Commands;
 import io.shardfence.protocol.Disputes;
+import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.JobState;
 import io.shardfence.protocol.wire.ScrubProgress;
+import io.shardfence.protocol.wire.StartScrubCommand;
 import io.shardfence.raft.RaftOptions;
 import io.shardfence.shard.state.ShardRules;
 import io.shardfence.simulator.cluster.ClusterShape;
@@ -32,7 +32,9 @@ class UndecidedRecipientTest extends WrongRowScenario {
     void moveChunksIntoUndecidedRange() {
         int pageBytes = ShardRules.DEFAULT.getMaxPageBytes();
         startCluster(
-                1, new ClusterShape(3, 3, 2, 3, 8, 1, 4, true, pageBytes, 4_096, RaftOptions.DEFAULT), RuleSet.PRODUCTION);
+                1,
+                new ClusterShape(3, 3, 2, 3, 8, 1, 4, true, pageBytes, 4_096, RaftOptions.DEFAULT),
+                RuleSet.PRODUCTION);
         moveHealthyRange("away", 1, "default");
         simulation.startCluster();
         for (int index = 0; index < 2; index++) {
@@ -75,7 +77,12 @@ class UndecidedRecipientTest extends WrongRowScenario {
 
     private void runScrub(String commandId) {
         long requestCount = getProgress().getRequestCount();
-        simulation.requireOutcome(Command.newBuilder().setId(commandId).setStartScrub(StartScrubCommand.getDefaultInstance()).build(), OUTCOME_STATUS_OK);
+        simulation.requireOutcome(
+                Command.newBuilder()
+                        .setId(commandId)
+                        .setStartScrub(StartScrubCommand.getDefaultInstance())
+                        .build(),
+                OUTCOME_STATUS_OK);
         simulation.waitUntil("the pass has left an undecided range", () -> {
             ScrubProgress progress = getProgress();
             return progress.getRequestCount() > requestCount

@@ -148,7 +148,7 @@ public final class Applier {
     }
 
     public void expedite(long index) {
-        expeditedIndex = index;
+        expeditedIndex = Math.max(expeditedIndex, index);
         host.turns.requestApply(group);
     }
 

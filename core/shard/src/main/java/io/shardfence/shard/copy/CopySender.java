@@ -270,6 +270,10 @@ public final class CopySender {
         advanceCopy();
     }
 
+    void onFreezeProposed() {
+        confirmation.onFreezeProposed();
+    }
+
     public void onHashReply(int node, ExportReply reply) {
         confirmation.onReply(node, reply);
         advanceConfirmation();

@@ -1,6 +1,9 @@
 package io.shardfence.shard.copy;
 
+import io.shardfence.protocol.wire.CopyDirective;
 import io.shardfence.protocol.wire.CopyState;
+import io.shardfence.protocol.wire.Directive;
+import io.shardfence.protocol.wire.MovePhase;
 import io.shardfence.raft.Replica;
 import io.shardfence.shard.state.Copy;
 import io.shardfence.shard.state.RowAddress;
@@ -82,6 +85,15 @@ public final class CopySenders {
         }
         isNewLeader = false;
         advanceAll();
+    }
+
+    public void onDirectiveProposed(Directive directive) {
+        for (CopyDirective listed : directive.getCopiesList()) {
+            CopySender sender = senders.get(listed.getCopyId());
+            if (sender != null && listed.getPhase() == MovePhase.MOVE_PHASE_FREEZE) {
+                sender.onFreezeProposed();
+            }
+        }
     }
 
     public void advanceAll() {

@@ -72,7 +72,7 @@ public final class FollowerExports {
         export.source.readStep(step, isExporter, batch -> endRead(export, batch));
     }
 
-    /** Must follow each applied entry of writes, which has {@code appliedIndex}. */
+    /** Must follow each applied entry, which has {@code appliedIndex}. */
     public void answerHashRequests(long appliedIndex) {
         if (!hashRequests.isEmpty()) {
             hashRequests.forEach((copyId, index) -> {

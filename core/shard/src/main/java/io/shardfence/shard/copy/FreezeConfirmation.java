@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntSupplier;
+import java.util.stream.Stream;
 
 /**
  * Has a second replica of the donor confirm the leader's {@link ChangeHash} of a frozen copy, before the leader issues its
@@ -62,18 +63,22 @@ final class FreezeConfirmation {
             answers.clear();
             pollTimeMs = Long.MIN_VALUE;
         }
-        List<Integer> awaitedNodes = replica.describeMembers().stream()
-                .filter(ConfirmerSelector::isLive)
-                .map(MemberHealth::getNode)
-                .filter(node -> node != server.env().nodeId() && !answers.containsKey(node))
-                .toList();
+        List<Integer> awaitedNodes =
+                streamLiveFollowers().filter(node -> !answers.containsKey(node)).toList();
         verdict = computeVerdict(!awaitedNodes.isEmpty());
         if (verdict == Verdict.PENDING && server.getNowMs() >= pollTimeMs) {
             pollTimeMs = server.getNowMs() + POLL_INTERVAL_MS;
             replica.announceCommitIndex();
-            awaitedNodes.forEach(this::sendRequest);
+            awaitedNodes.forEach(node -> sendRequest(node, hash.getLastEntry().getIndex()));
         }
         return verdict != Verdict.PENDING;
+    }
+
+    /** Followers collect entries before they apply them. This has them apply that backlog while the freeze is not yet in force. */
+    void onFreezeProposed() {
+        if (!copy.isFrozen() && getVerdict() == Verdict.PENDING) {
+            streamLiveFollowers().forEach(node -> sendRequest(node, replica.getLastLogIndex()));
+        }
     }
 
     void onReply(int node, ExportReply reply) {
@@ -97,7 +102,14 @@ final class FreezeConfirmation {
         return answer.getChangeHash().equals(hash);
     }
 
-    private void sendRequest(int node) {
+    private Stream<Integer> streamLiveFollowers() {
+        return replica.describeMembers().stream()
+                .filter(ConfirmerSelector::isLive)
+                .map(MemberHealth::getNode)
+                .filter(node -> node != server.env().nodeId());
+    }
+
+    private void sendRequest(int node, long index) {
         server.send(
                 node,
                 Lane.DATA,
@@ -105,6 +117,6 @@ final class FreezeConfirmation {
                         .setExportRequest(ExportRequest.newBuilder()
                                 .setShard(copy.getDirective().getDonor())
                                 .setHashedCopyId(copy.getId())
-                                .setIndex(hash.getLastEntry().getIndex())));
+                                .setIndex(index)));
     }
 }

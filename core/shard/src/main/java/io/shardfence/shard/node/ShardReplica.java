@@ -228,9 +228,8 @@ final class ShardReplica implements StateMachine {
         }
         if (entry.hasExportStep()) {
             followerExports.applyStep(entry.getExportStep());
-        } else if (entry.hasWrites()) {
-            followerExports.answerHashRequests(index);
         }
+        followerExports.answerHashRequests(index);
         recordLoopTime(entry, startUs);
     }
 
@@ -298,6 +297,7 @@ final class ShardReplica implements StateMachine {
                 && proposals.proposeEntry(ShardEntry.newBuilder().setDirective(directive), Proposals.Listener.NONE)) {
             lastProposedDirective = directive;
             reporter.onDirectiveProposed(directive);
+            senders.onDirectiveProposed(directive);
         }
     }
 

@@ -343,8 +343,7 @@ public final class OperationHandler {
         if (state.getScrub().getDisputesCount() == 0 || WriteActions.isUnconditional(pending.operation())) {
             return true;
         }
-        ResultCode refusal =
-                state.findDisputeRefusal(Disputes.createRange(row.position(), row.position()));
+        ResultCode refusal = state.findDisputeRefusal(Disputes.createRange(row.position(), row.position()));
         if (refusal != null) {
             sendResult(pending, refusal);
         }

@@ -296,7 +296,8 @@ public final class ScrubDriver {
                 entry.setEnd(dispute.getEnd());
             }
         } else if (isBeforeUndecidedRow(entry.getFrom())) {
-            // A step that differs becomes a dispute as a whole, so it must not include the chunks that have arrived since.
+            // A step that differs becomes a dispute as a whole, so it must not include the chunks that have arrived
+            // since.
             entry.setExtentCount(1);
         }
         proposeStep(entry, dispute);

@@ -204,8 +204,7 @@ public final class CopySource {
         return state.getScrub().getDisputesCount() > 0
                 && copy.ranges.stream()
                         .anyMatch(range ->
-                                state.findDisputeRefusal(getPositions(range.getStart(), range.getEnd()))
-                                        != null);
+                                state.findDisputeRefusal(getPositions(range.getStart(), range.getEnd())) != null);
     }
 
     /** Returns a range of whole positions that encloses the rows of two replicas' batches from one cursor. */

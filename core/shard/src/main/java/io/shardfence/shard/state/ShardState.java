@@ -1,9 +1,7 @@
 package io.shardfence.shard.state;
 
-import io.shardfence.protocol.Disputes;
-import io.shardfence.protocol.wire.Dispute;
-import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.ChunkSpace;
+import io.shardfence.protocol.Disputes;
 import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.TokenRedemptions;
 import io.shardfence.protocol.env.Environment;
@@ -17,6 +15,8 @@ import io.shardfence.protocol.wire.CopyGap;
 import io.shardfence.protocol.wire.CopyReport;
 import io.shardfence.protocol.wire.CopyState;
 import io.shardfence.protocol.wire.Directive;
+import io.shardfence.protocol.wire.Dispute;
+import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.RowVersioning;
 import io.shardfence.protocol.wire.ScrubProgress;
