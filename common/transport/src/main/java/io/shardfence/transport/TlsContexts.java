@@ -37,9 +37,6 @@ public final class TlsContexts {
         if (hasCertificate) {
             String certificateName = isNode ? Credentials.NODE_CERTIFICATE : Credentials.CLIENT_CERTIFICATE;
             checkValidity(credentials, certificateName);
-            if (isNode) {
-                checkNodeSubject(credentials);
-            }
             certificate = credentials.getFile(certificateName).toFile();
             key = credentials
                     .getFile(isNode ? Credentials.NODE_KEY : Credentials.CLIENT_KEY)
@@ -96,7 +93,7 @@ public final class TlsContexts {
     }
 
     /** TLS accepts any subject, but every peer would refuse this node's next connection. */
-    private static void checkNodeSubject(Credentials credentials) {
+    public static void checkNodeSubject(Credentials credentials) {
         X509Certificate certificate = credentials.readCertificate(Credentials.NODE_CERTIFICATE);
         if (!hasNodeSubject(certificate)) {
             throw new ConfigException("certificate " + credentials.getFile(Credentials.NODE_CERTIFICATE)

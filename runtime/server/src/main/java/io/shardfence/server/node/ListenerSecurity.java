@@ -36,6 +36,7 @@ public final class ListenerSecurity {
 
     private ListenerSecurity(Credentials credentials) {
         this.credentials = credentials;
+        TlsContexts.checkNodeSubject(credentials);
         httpSslContext = TlsContexts.createListenerContext(credentials);
         respSslContext = TlsContexts.createHalfClosableContext(credentials);
         certificates = readCertificates();
@@ -55,6 +56,7 @@ public final class ListenerSecurity {
 
     /** Reads every credential file again. It blocks, and changes nothing if it throws. */
     public synchronized void reloadFiles() {
+        TlsContexts.checkNodeSubject(credentials);
         Map<String, String> secrets = readSecrets();
         SslContext nextHttpContext = TlsContexts.createListenerContext(credentials);
         SslContext nextRespContext = TlsContexts.createHalfClosableContext(credentials);
