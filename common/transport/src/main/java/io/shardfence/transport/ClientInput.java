@@ -15,9 +15,6 @@ import java.util.ArrayDeque;
 
 /** Decodes the requests of one client connection, in its turns and within the memory budget. */
 final class ClientInput {
-    /** A batch ends with the operation that takes it past 256 KiB. */
-    static final int MAX_FRAME_BYTES = 2 << 20;
-
     private static final int MAX_TURN_FRAME_COUNT = 16;
     private static final int MAX_UNDECODED_BYTES = 64 << 10;
     private static final int BUFFER_OVERHEAD_BYTES = 128;
@@ -99,7 +96,7 @@ final class ClientInput {
                 return;
             }
             ByteBuf buffer = buffers.element();
-            ByteString frame = decoder.readFrame(buffer, MAX_FRAME_BYTES, this::reserveFrameBytes);
+            ByteString frame = decoder.readFrame(buffer, Limits.MAX_CLIENT_FRAME_BYTES, this::reserveFrameBytes);
             if (awaitingBudget) {
                 return;
             } else if (!buffer.isReadable()) {

@@ -130,7 +130,7 @@ class RefusalTest extends PeerFixture {
             longBatch.getDataRequestBuilder().addOperationsBuilder();
         }
         assertRefused(startSender(file, 0, receiver), receiver, longBatch.build());
-        assertRefused(startSender(file, 0, receiver), receiver, createRequest(1, ClientInput.MAX_FRAME_BYTES));
+        assertRefused(startSender(file, 0, receiver), receiver, createRequest(1, Limits.MAX_CLIENT_FRAME_BYTES));
     }
 
     @Test

@@ -8,8 +8,14 @@ public final class Limits {
     public static final int MAX_STEP_COUNT = 1_024;
     /** The rows whose values every replica reads before it applies one transaction. */
     public static final int MAX_READ_VALUE_COUNT = 64;
-    /** Of an encoded transaction: the 4 MiB of a RESP command, and the framing of its steps. */
-    public static final int MAX_TRANSACTION_BYTES = 6 << 20;
+    /** Of a RESP command's arguments, of the keys and values that a transaction writes, and of the values that a read transaction returns. */
+    public static final int MAX_PAYLOAD_BYTES = 4 << 20;
+    /** Of an encoded transaction: its payload, 1 MiB of watched keys, and their framing. */
+    public static final int MAX_TRANSACTION_BYTES = MAX_PAYLOAD_BYTES + (2 << 20);
+    /** A batch of operations ends with the one that takes their keys and values past this size. */
+    public static final int MAX_BATCH_BYTES = 256 << 10;
+    /** A batch that ends with the largest transaction, and the framing of its operations and confirmations. */
+    public static final int MAX_CLIENT_FRAME_BYTES = MAX_BATCH_BYTES + MAX_TRANSACTION_BYTES + (768 << 10);
 
     public static final int ROW_MARKER_BYTES = 12;
     public static final int MAX_MESSAGE_BYTES = 64 << 20;

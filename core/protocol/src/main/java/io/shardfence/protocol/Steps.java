@@ -37,6 +37,24 @@ public final class Steps {
                 .toList();
     }
 
+    /** Returns two steps that delete the row of {@code key} and always match, although a DELETE matches only a row that exists. */
+    public static List<Step> createUnconditionalDelete(ByteString key) {
+        return List.of(
+                createStep(OperationKind.OPERATION_KIND_SET, key),
+                createStep(OperationKind.OPERATION_KIND_DELETE, key));
+    }
+
+    /** Returns whether the step at {@code index} is the first of a {@link #createUnconditionalDelete} within a group. */
+    static boolean beginsUnconditionalDelete(List<Step> steps, int index) {
+        Step step = steps.get(index);
+        Step next = index + 1 < steps.size() ? steps.get(index + 1) : Step.getDefaultInstance();
+        return next.getKind() == OperationKind.OPERATION_KIND_DELETE
+                && next.getJoinsPrevious()
+                && !needsRow(step)
+                && step.getValue().isEmpty()
+                && step.getKey().equals(next.getKey());
+    }
+
     public static boolean isWrite(Step step) {
         return !Transactions.isRead(step.getKind());
     }

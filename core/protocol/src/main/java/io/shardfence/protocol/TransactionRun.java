@@ -55,6 +55,11 @@ public final class TransactionRun {
                 : result.build().getSerializedSize();
     }
 
+    /** Returns the size of the values in the result. */
+    public long getReturnedBytes() {
+        return returnedBytes;
+    }
+
     public ByteString encodeResult() {
         return result.build().toByteString();
     }

@@ -2,6 +2,7 @@ package io.shardfence.protocol;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
+import io.shardfence.protocol.env.VersionRange;
 import io.shardfence.protocol.wire.KeyWatch;
 import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.OperationKind;
@@ -19,8 +20,6 @@ import org.jspecify.annotations.Nullable;
 public final class Transactions {
     /** One value of the largest size, and the framing of the most steps. */
     private static final int MAX_WRITE_RESULT_BYTES = Limits.MAX_VALUE_BYTES + (64 << 10);
-
-    private static final int MAX_READ_RESULT_BYTES = 4 << 20;
 
     private Transactions() {}
 
@@ -41,18 +40,27 @@ public final class Transactions {
         return isTransaction(kind) ? Limits.MAX_TRANSACTION_BYTES : Limits.MAX_VALUE_BYTES;
     }
 
-    /** Returns the limit of {@code Result.value}. */
+    /** Returns the limit of {@code Result.value}. That of a read transaction excludes the framing, which grows with its request. */
     public static int getMaxResultBytes(OperationKind kind) {
         return switch (kind) {
             case OPERATION_KIND_TRANSACTION -> MAX_WRITE_RESULT_BYTES;
-            case OPERATION_KIND_READ_TRANSACTION -> MAX_READ_RESULT_BYTES;
+            case OPERATION_KIND_READ_TRANSACTION -> Limits.MAX_PAYLOAD_BYTES;
             default -> Limits.MAX_VALUE_BYTES;
         };
     }
 
     /** Returns the code with which {@code operation} is refused if its result has {@code resultBytes}, or null if that fits. */
     public static @Nullable ResultCode checkResultSize(Operation operation, long resultBytes) {
-        if (resultBytes > getMaxResultBytes(operation.getKind())) {
+        return checkResultSize(operation, resultBytes, resultBytes);
+    }
+
+    /** As {@link #checkResultSize}, for a read transaction. */
+    public static @Nullable ResultCode checkReadResultSize(Operation read, TransactionRun run) {
+        return checkResultSize(read, run.getReturnedBytes(), run.getResultBytes());
+    }
+
+    private static @Nullable ResultCode checkResultSize(Operation operation, long limitedBytes, long resultBytes) {
+        if (limitedBytes > getMaxResultBytes(operation.getKind())) {
             return ResultCode.RESULT_CODE_RESULT_TOO_LARGE;
         }
         return operation.getMaxValueBytes() > 0 && resultBytes > operation.getMaxValueBytes()
@@ -60,11 +68,15 @@ public final class Transactions {
                 : null;
     }
 
-    /** Returns whether a replica can run the transaction in {@code operation}. */
-    public static boolean isValid(Operation operation) {
+    /** Returns whether every replica of a shard with {@code clusterVersion} would accept the transaction in {@code operation}. */
+    public static boolean isValid(Operation operation, int clusterVersion) {
         Transaction transaction = parseTransaction(operation.getValue());
         return transaction != null
                 && UnknownFields.findField(transaction) == null
+                // A leader of version 8 counts both steps of an unconditional delete.
+                && (clusterVersion >= VersionRange.VERSION_9
+                        || isRead(operation.getKind())
+                        || transaction.getStepsCount() <= Limits.MAX_STEP_COUNT)
                 && findViolation(operation.getKind(), operation.getKey(), transaction) == null;
     }
 
@@ -100,10 +112,28 @@ public final class Transactions {
                 return violation;
             }
         }
-        if (isRead(kind)) {
-            return null;
-        } else if (Math.max(transaction.getStepsCount(), transaction.getWatchesCount()) > Limits.MAX_STEP_COUNT) {
+        return isRead(kind) ? null : findSizeViolation(transaction);
+    }
+
+    /** The limits apply to what the caller has asked for, so an unconditional delete counts once. */
+    private static @Nullable String findSizeViolation(Transaction transaction) {
+        List<Step> steps = transaction.getStepsList();
+        int stepCount = 0;
+        long payloadBytes = 0;
+        for (int index = 0; index < steps.size(); index++) {
+            if (!Steps.beginsUnconditionalDelete(steps, index)) {
+                Step step = steps.get(index);
+                stepCount++;
+                payloadBytes += step.getKey().size()
+                        + step.getValue().size()
+                        + step.getExpectedValue().size();
+            }
+        }
+        if (Math.max(stepCount, transaction.getWatchesCount()) > Limits.MAX_STEP_COUNT) {
             return "a transaction has at most " + Limits.MAX_STEP_COUNT + " key arguments";
+        } else if (payloadBytes > Limits.MAX_PAYLOAD_BYTES) {
+            return "keys and values of " + payloadBytes + " bytes exceed a transaction's limit of "
+                    + Limits.MAX_PAYLOAD_BYTES;
         }
         return countReadValues(transaction) > Limits.MAX_READ_VALUE_COUNT
                 ? "a transaction reads, compares or increments the values of at most " + Limits.MAX_READ_VALUE_COUNT

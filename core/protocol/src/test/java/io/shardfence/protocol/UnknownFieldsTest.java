@@ -10,6 +10,7 @@ import com.google.protobuf.Descriptors.FieldDescriptor.JavaType;
 import com.google.protobuf.DynamicMessage;
 import com.google.protobuf.UnknownFieldSet;
 import com.google.protobuf.UnknownFieldSet.Field;
+import io.shardfence.protocol.env.VersionRange;
 import io.shardfence.protocol.wire.CoordinatorEntry;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.Operation;
@@ -35,13 +36,13 @@ class UnknownFieldsTest {
         transaction.addStepsBuilder().setKind(OperationKind.OPERATION_KIND_SET);
         Operation.Builder operation = Operation.newBuilder().setKind(OperationKind.OPERATION_KIND_TRANSACTION);
         assertThat(Transactions.isValid(
-                        operation.setValue(transaction.build().toByteString()).build()))
+                        operation.setValue(transaction.build().toByteString()).build(), VersionRange.VERSION_9))
                 .isTrue();
 
         transaction.getStepsBuilder(0).setUnknownFields(LATER_FIELD);
 
         assertThat(Transactions.isValid(
-                        operation.setValue(transaction.build().toByteString()).build()))
+                        operation.setValue(transaction.build().toByteString()).build(), VersionRange.VERSION_9))
                 .isFalse();
     }
 

@@ -14,8 +14,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 
 /** Collects the operations of one event loop turn into one message per server. */
 final class RequestBatcher {
-    private static final int MAX_BATCH_BYTES = 256 << 10;
-
     private final Environment env;
     private final DeferredTask flushTask;
     private final Int2ObjectLinkedOpenHashMap<Batch> batches = new Int2ObjectLinkedOpenHashMap<>();
@@ -44,7 +42,8 @@ final class RequestBatcher {
     private void addToBatch(int node, Batch batch, Operation operation) {
         batch.request.addOperations(operation);
         batch.byteCount += operation.getKey().size() + operation.getValue().size();
-        if (batch.byteCount >= MAX_BATCH_BYTES || batch.request.getOperationsCount() >= Limits.MAX_BATCH_OPERATIONS) {
+        if (batch.byteCount >= Limits.MAX_BATCH_BYTES
+                || batch.request.getOperationsCount() >= Limits.MAX_BATCH_OPERATIONS) {
             sendBatch(node);
         } else {
             flushTask.request();

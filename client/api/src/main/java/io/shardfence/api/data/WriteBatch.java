@@ -33,8 +33,8 @@ public final class WriteBatch {
 
     /** Has no condition: the row may be absent. */
     public WriteBatch delete(byte[] key) {
-        // A DELETE step matches only a row that exists.
-        return set(key, new byte[0]).addStep(beginStep(OperationKind.OPERATION_KIND_DELETE, key, new byte[0]));
+        steps.addAll(Steps.createUnconditionalDelete(ByteString.copyFrom(key)));
+        return this;
     }
 
     public WriteBatch deleteIfEqual(byte[] key, byte[] expectedValue) {

@@ -98,7 +98,8 @@ public final class OperationHandler {
                 || WriteActions.isBulkLoad(operation)
                 || operation.getKey().size() > Limits.MAX_KEY_BYTES
                 || operation.getValue().size() > Transactions.getMaxValueBytes(operation.getKind())
-                || (Transactions.isTransaction(operation.getKind()) && !Transactions.isValid(operation))) {
+                || (Transactions.isTransaction(operation.getKind())
+                        && !Transactions.isValid(operation, state.getClusterVersion()))) {
             sendResult(pending, ResultCode.RESULT_CODE_INVALID);
         } else if (pending.isRead() && !RowChecksums.isIntact(operation)) {
             refuseDamagedOperation(pending);

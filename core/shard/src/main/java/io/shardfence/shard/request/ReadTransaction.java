@@ -136,7 +136,7 @@ final class ReadTransaction {
         Map<ByteString, Row> rows = new LinkedHashMap<>();
         page.rows().forEach(row -> rows.put(row.getKey(), row));
         TransactionRun run = new TransactionRun(transaction, rows::get);
-        ResultCode refusal = Transactions.checkResultSize(read, run.getResultBytes());
+        ResultCode refusal = Transactions.checkReadResultSize(read, run);
         return refusal != null
                 ? createResult(refusal).build()
                 : createResult(ResultCode.RESULT_CODE_OK)

@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class RequestParser {
     static final int MAX_ARGUMENT_COUNT = 1 << 16;
-    static final int MAX_COMMAND_BYTES = 4 << 20;
     static final int MAX_INLINE_BYTES = 64 << 10;
     static final int MAX_UNAUTHENTICATED_BYTES = 4 << 10;
     static final int MAX_UNAUTHENTICATED_ARGUMENT_COUNT = 16;
@@ -120,7 +119,7 @@ final class RequestParser {
         }
         argumentLength = length;
         commandBytes += length;
-        int maxBytes = authenticated ? MAX_COMMAND_BYTES : MAX_UNAUTHENTICATED_BYTES;
+        int maxBytes = authenticated ? Limits.MAX_PAYLOAD_BYTES : MAX_UNAUTHENTICATED_BYTES;
         if (skipping) {
             return null;
         } else if (length > Limits.MAX_VALUE_BYTES) {

@@ -23,8 +23,6 @@ import org.jspecify.annotations.Nullable;
  * so that cannot run either. See journal/decisions/watch.md.
  */
 final class TransactionCommands {
-    static final int MAX_QUEUED_BYTES = 4 << 20;
-
     /** What the objects of a step or a watched key take on the heap. */
     private static final int STEP_OVERHEAD_BYTES = 128;
 
@@ -67,7 +65,11 @@ final class TransactionCommands {
     private static final class Queue {
         final List<ParsedCommand> commands = new ArrayList<>();
         final List<Step> steps = new ArrayList<>();
+        /** The arguments after each command's name. */
+        long payloadBytes;
+        /** What the connection's account counts. */
         long byteCount;
+
         boolean hasError;
     }
 
@@ -137,17 +139,19 @@ final class TransactionCommands {
             return QUEUED;
         }
         List<Step> steps = parsed instanceof RowCommand rows ? rows.steps() : List.of();
-        int byteCount =
-                command.arguments().stream().mapToInt(ByteString::size).sum() + steps.size() * STEP_OVERHEAD_BYTES;
+        int payloadBytes =
+                command.arguments().stream().skip(1).mapToInt(ByteString::size).sum();
+        int byteCount = payloadBytes + Math.max(1, steps.size()) * STEP_OVERHEAD_BYTES;
         if (parsed instanceof RowCommand rows && !rows.hasPosition(watch.position)) {
             return refuseCommand(Execution.createImmediate(DataCommands.CROSS_SLOT));
         } else if (Math.max(queue.commands.size() + 1, queue.steps.size() + steps.size()) > Limits.MAX_STEP_COUNT
-                || queue.byteCount + byteCount > MAX_QUEUED_BYTES) {
+                || queue.payloadBytes + payloadBytes > Limits.MAX_PAYLOAD_BYTES) {
             return refuseCommand(Execution.createError("ERR a transaction has at most " + Limits.MAX_STEP_COUNT
-                    + " commands, key arguments and " + MAX_QUEUED_BYTES + " bytes"));
+                    + " commands, key arguments and " + Limits.MAX_PAYLOAD_BYTES + " bytes"));
         }
         queue.steps.addAll(steps);
         queue.commands.add(parsed);
+        queue.payloadBytes += payloadBytes;
         queue.byteCount += byteCount;
         memory.bytes.addBytes(byteCount);
         return QUEUED;
