@@ -111,6 +111,7 @@ enum Bounds {
     FOUR_WITNESSES(Specification.GROWTH, "maxOldServerDisks = 1"),
     THREE_WITNESSES(Specification.GROWTH, "serverCount = 3; witnessCount = 2; maxOldServerDisks = 0"),
     SECOND_BOOTSTRAP(Specification.BOOTSTRAP, "maxDiskChanges = 2"),
+    MISSING_MOUNTS(Specification.FOUNDING, "skip"),
     INTACT_LOG(ROLLBACK, "losesEntries = false"),
     LOST_ENTRIES(ROLLBACK, "losesEntries = true"),
     RECOVERED_COORDINATORS(Specification.COORDINATOR_RECOVERY, "maxFailovers = 1"),

@@ -48,6 +48,7 @@ enum Goal {
     LOSS_IS_RULED_OUT(Bounds.LOST_NODES_WITH_WITNESSES, "LossIsRuledOut"),
     LOSS_IS_REPORTED(Bounds.LOST_NODES_WITH_WITNESSES, "LossIsReported"),
     NEW_SHARD_FORMS(Bounds.SECOND_BOOTSTRAP, "NewShardForms"),
+    FORMER_MEMBER_CATCHES_UP(Bounds.MISSING_MOUNTS, "FormerMemberCatchesUp"),
     RESTORED_MAJORITY_SERVES(Bounds.ALL_VOLUMES, "RestoredMajorityServes"),
     OLD_DISK_CATCHES_UP(Bounds.SERVER_VOLUMES, "OldDiskCatchesUp"),
     CRASHED_NODE_SERVES(Bounds.CRASH_IN_WINDOW, "CrashedNodeServes"),

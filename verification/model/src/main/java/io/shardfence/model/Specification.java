@@ -25,6 +25,7 @@ enum Specification {
     NEW_REPLICAS("new_replicas.pml", "NODES 4"),
     GROWTH("growth.pml", "SERVERS 4"),
     BOOTSTRAP("bootstrap.pml", "NODES 4"),
+    FOUNDING("founding.pml", "COORDINATORS 3"),
     ROLLBACK("rollback.pml", "DECISIONS 4"),
     WITNESSES("witnesses.pml", "WITNESSES 3"),
     INHERITED_RECEIPTS("inherited_receipts.pml", "LEADERSHIPS 4"),

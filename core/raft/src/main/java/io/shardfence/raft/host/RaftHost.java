@@ -1,5 +1,6 @@
 package io.shardfence.raft.host;
 
+import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.env.DamagedStores;
 import io.shardfence.protocol.env.DiskUsage;
@@ -32,6 +33,7 @@ import io.shardfence.raft.context.HostContext;
 import io.shardfence.raft.context.ShutdownTokens;
 import io.shardfence.raft.context.WitnessStore;
 import io.shardfence.raft.log.HardState;
+import io.shardfence.raft.log.Payloads;
 import io.shardfence.raft.log.StorageFormat;
 import io.shardfence.raft.recovery.StoreReplacement;
 import io.shardfence.raft.replication.Leader;
@@ -50,6 +52,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -169,6 +172,16 @@ public final class RaftHost {
     public int getRebuildCount(int group) {
         RaftGroup replica = replicas.get(group);
         return replica == null ? 0 : replica.snapshotReceiver.getRebuildCount();
+    }
+
+    /** The replica of {@code group} must have a state, and few unapplied entries, because this waits for the disk. They need not be committed. */
+    public Optional<ByteString> readFirstUnappliedCommand(int group) {
+        RaftGroup replica = replicas.get(group);
+        return LongStream.rangeClosed(replica.applier.getAppliedIndex() + 1, replica.log.getLastIndex())
+                .mapToObj(index -> host.logStore.read(group, index))
+                .filter(Payloads::isCommand)
+                .map(Payloads::getBody)
+                .findFirst();
     }
 
     /** Returns the groups whose replica has a state, and every entry that it has ever acknowledged. */
