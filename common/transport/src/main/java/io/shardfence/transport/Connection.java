@@ -8,6 +8,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderException;
 import io.shardfence.config.PieceArrays;
 import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.Verification;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.Scheduler;
 import io.shardfence.protocol.env.VersionRange;
@@ -26,6 +27,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     /** Until then the client's requests get the reason. Its next connection may have another password. */
     private static final long FAILED_LOGIN_TIMEOUT_MS = 1_000;
+
+    /** A lost node that was not ready for its notice gets another with its next connection. */
+    private static final long LOST_NODE_TIMEOUT_MS = 1_000;
 
     private final PeerNetwork network;
     private final Channel channel;
@@ -205,10 +209,21 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
     }
 
+    /** It precedes every refusal, because lost nodes that hear nothing would verify each other and form a second cluster. */
+    @SuppressWarnings("FutureReturnValueIgnored") // A failed write reaches exceptionCaught.
+    private void answerLostNode(Hello hello) {
+        sendHello(network.createLostNodeReply(hello));
+        channel.writeAndFlush(network.encodeFrame(Verification.LOST_NOTICE), channel.voidPromise());
+        discardsInput = true;
+        network.getScheduler().schedule(LOST_NODE_TIMEOUT_MS, this::close);
+    }
+
     private void completeHandshake(Hello hello) throws IOException {
         nodeVersions = hello.sourceId() > 0 ? hello.supportedVersions() : null;
         if (isInbound() && hello.sourceId() == 0) {
             completeClientHandshake(hello);
+        } else if (isInbound() && network.isFromLostNode(hello, channel)) {
+            answerLostNode(hello);
         } else if (isInbound()) {
             completeNodeHandshake(hello);
         } else {

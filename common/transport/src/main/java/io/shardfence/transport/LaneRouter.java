@@ -55,6 +55,12 @@ final class LaneRouter implements Network, TransferThread {
         tableNetwork.execute(() -> tableNetwork.setHistoryStatus(status));
     }
 
+    /** A notice on {@link Lane#TABLE} would not reach the logic of its receiver. */
+    @Override
+    public void setLostNodes(List<Integer> nodes) {
+        mainNetwork.setLostNodes(nodes);
+    }
+
     @Override
     public Environment getEnvironment() {
         return tableEnvironment;

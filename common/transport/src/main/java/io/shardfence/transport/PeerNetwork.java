@@ -1,6 +1,7 @@
 package io.shardfence.transport;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
@@ -17,6 +18,7 @@ import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.Network;
 import io.shardfence.protocol.env.VersionRange;
 import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.ClusterHistory;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.HelloFields.Kind;
 import io.shardfence.protocol.wire.HistoryStatus;
@@ -77,6 +79,7 @@ final class PeerNetwork implements Network {
     private final Set<Connection> connections = new HashSet<>();
     private HistoryStatus historyStatus = HistoryStatus.getDefaultInstance();
     private VersionCheck versionCheck = new VersionCheck(VersionRange.SUPPORTED, 0);
+    private Set<Integer> lostNodes = Set.of();
     private int lastClientId;
     private long totalQueuedBytes;
 
@@ -174,6 +177,41 @@ final class PeerNetwork implements Network {
                         Envelope.newBuilder().setHistoryStatus(status).build()));
             }
         }
+    }
+
+    @Override
+    public void setLostNodes(List<Integer> nodes) {
+        lostNodes = Set.copyOf(nodes);
+    }
+
+    /** Returns whether {@code hello} opens a connection of a lost node of this cluster. A probe is answered as any other. */
+    boolean isFromLostNode(Hello hello, Channel channel) {
+        return lostNodes.contains(hello.sourceId())
+                && hello.kind() == Kind.KIND_NORMAL
+                && hello.version() == Hello.VERSION
+                && hello.clusterId().equals(clusterId)
+                && (tls == null || TlsContexts.hasNodeCertificate(channel))
+                && Histories.appliesLostNodes(
+                        historyStatus, hello.historyStatus().getHistory());
+    }
+
+    /**
+     * Returns a reply that the lost sender of {@code hello} accepts, so that it reads the notice after it. The reply repeats the
+     * sender's versions and history, and the node id that it has dialed, whose address a successor may have taken.
+     */
+    Hello createLostNodeReply(Hello hello) {
+        ClusterHistory peerHistory = hello.historyStatus().getHistory();
+        // An empty coordinator would take an empty reply for a permission to bootstrap.
+        ClusterHistory history = peerHistory.getId() == 0 ? historyStatus.getHistory() : peerHistory;
+        return new Hello(clusterId, hello.lane(), hello.targetId(), hello.sourceId())
+                .withProcess(process)
+                .withHistoryStatus(
+                        HistoryStatus.newBuilder().setHistory(history).build())
+                .withClusterVersions(hello.supportedVersions(), 0);
+    }
+
+    ByteBuf encodeFrame(Envelope message) {
+        return codec.encodeFrame(message);
     }
 
     boolean isForeign(HistoryStatus peerStatus) {

@@ -33,7 +33,8 @@ final class UninitializedGroup {
     private final Supplier<@Nullable LocalReplica> local;
     private final List<Integer> founders;
 
-    UninitializedGroup(NodeHistory history, RaftHost raftHost, Supplier<@Nullable LocalReplica> local, List<Integer> founders) {
+    UninitializedGroup(
+            NodeHistory history, RaftHost raftHost, Supplier<@Nullable LocalReplica> local, List<Integer> founders) {
         this.local = local;
         this.history = history;
         this.raftHost = raftHost;
@@ -74,7 +75,8 @@ final class UninitializedGroup {
     private boolean knowsHistory() {
         return history.getId() != 0
                 || founders.stream()
-                        .anyMatch(node -> history.getPeerStatus(node).getHistory().getId() != 0);
+                        .anyMatch(
+                                node -> history.getPeerStatus(node).getHistory().getId() != 0);
     }
 
     /** An empty replica takes the history of its leader with its first entry, so it never has a log without one. */

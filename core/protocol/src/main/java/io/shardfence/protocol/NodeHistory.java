@@ -63,8 +63,8 @@ public final class NodeHistory {
     }
 
     /**
-     * Moves the node to {@code child}, durably, if it is empty or belongs to the parent. The process is then unverified, and the
-     * connections of the parent history close.
+     * Moves the node to {@code child}, durably, if it is empty, belongs to the parent, or has missed only recoveries of the
+     * coordinators. The process is then unverified, and the connections of its former history close.
      *
      * @return whether the node belongs to {@code child} afterwards, which includes a repeated call
      */
@@ -72,7 +72,9 @@ public final class NodeHistory {
         if (child.getId() == 0 || child.getId() == child.getParentId()) {
             throw new IllegalArgumentException("a child history needs an id of its own, but has " + child.getId());
         }
-        if (getId() == 0 || getId() == child.getParentId()) {
+        if (getId() == child.getParentId()) {
+            saveHistory(Histories.addAncestors(child, getHistory()));
+        } else if (getId() == 0 || Histories.isRecoveredFrom(child, getId())) {
             saveHistory(child);
         }
         return getId() == child.getId();
@@ -96,12 +98,23 @@ public final class NodeHistory {
         }
     }
 
+    /** Has the handshake tell {@code nodes} that they are lost. */
+    void setLostNodes(List<Integer> nodes) {
+        network.setLostNodes(nodes);
+    }
+
     long getJoinId() {
         return status.getJoinId();
     }
 
+    /** A node that was empty when its history began has only the parent's id, so it takes the other ancestors from a peer after each start. */
     void recordPeerStatus(int peer, HistoryStatus peerStatus) {
         peerStatuses.put(peer, peerStatus);
+        ClusterHistory peerHistory = peerStatus.getHistory();
+        if (peerHistory.getId() == getId() && Histories.hasMoreAncestors(peerHistory, getHistory())) {
+            status = status.toBuilder().setHistory(peerHistory).build();
+            network.setHistoryStatus(status);
+        }
     }
 
     /** Returns what a process with the id {@code node} last announced, whatever its history, or the default instance. */

@@ -25,6 +25,11 @@ import org.slf4j.LoggerFactory;
  * It runs on the logic thread. See docs/concepts/histories.md and verification.pml.
  */
 public final class Verification {
+    /** Tells its receiver that {@code recover --lost-nodes} has named it. */
+    public static final Envelope LOST_NOTICE = Envelope.newBuilder()
+            .setVerificationReply(VerificationReply.newBuilder().setIsLost(true))
+            .build();
+
     private static final Logger LOG = LoggerFactory.getLogger(Verification.class);
     private static final long REQUEST_INTERVAL_MS = 250;
 
@@ -83,6 +88,7 @@ public final class Verification {
         topology = current;
         lostNoticeTimesMs.keySet().retainAll(current.getLostNodesList());
         current.getLostNodesList().forEach(node -> lostNoticeTimesMs.putIfAbsent((int) node, Long.MIN_VALUE));
+        history.setLostNodes(current.getLostNodesList());
         maxNodeId = Topologies.getMaxNodeId(current);
         history.setJoinId(current.getJoinIdsOrDefault(env.nodeId(), 0));
     }
@@ -152,14 +158,7 @@ public final class Verification {
         long nowMs = env.scheduler().getNowMs();
         if (nowMs >= lostNoticeTimesMs.get(peer)) {
             lostNoticeTimesMs.put(peer, nowMs + REQUEST_INTERVAL_MS);
-            env.network()
-                    .send(
-                            peer,
-                            Lane.CONTROL,
-                            Envelope.newBuilder()
-                                    .setVerificationReply(
-                                            VerificationReply.newBuilder().setIsLost(true))
-                                    .build());
+            env.network().send(peer, Lane.CONTROL, LOST_NOTICE);
         }
         return true;
     }

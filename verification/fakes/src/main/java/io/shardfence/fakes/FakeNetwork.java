@@ -4,6 +4,7 @@ import io.shardfence.fakes.FakeLane.Delivery;
 import io.shardfence.protocol.DataRelays;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Protos;
+import io.shardfence.protocol.Verification;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.HistoryStatus;
@@ -206,10 +207,23 @@ public final class FakeNetwork {
             }
         } else if (port.getProcess().isPaused()) {
             port.getProcess().scheduleUs(0, () -> deliverMessage(sender, status, receiver, bytes));
+        } else if (port.notifiesLostNode(sender, status)) {
+            sendLostNotice(receiver, sender);
         } else if (sender == receiver || completeHandshake(sender, status, receiver, port)) {
             port.receiveMessage(sender, Protos.parse(Envelope.parser(), bytes));
         } else {
             sendDisconnectHint(receiver, sender);
+        }
+    }
+
+    /** The notice is part of the reply to a hello, so no history keeps it from {@code lostNode}. */
+    private void sendLostNotice(int sender, int lostNode) {
+        FakePort port = ports.get(lostNode);
+        FakeLink link = getLink(sender, lostNode);
+        if (port != null && link.blockCount == 0) {
+            port.getProcess()
+                    .scheduleUs(
+                            getProfile(link).minDelayUs(), () -> port.receiveMessage(sender, Verification.LOST_NOTICE));
         }
     }
 

@@ -25,6 +25,7 @@ public final class FakePort implements Network {
     private final List<Endpoint> transferEndpoints = new ArrayList<>();
     private final Int2ObjectLinkedOpenHashMap<HistoryStatus> peerStatuses = new Int2ObjectLinkedOpenHashMap<>();
     private HistoryStatus historyStatus = HistoryStatus.getDefaultInstance();
+    private List<Integer> lostNodes = List.of();
 
     FakePort(FakeNetwork network, int address, FakeProcess process) {
         this.network = network;
@@ -82,6 +83,18 @@ public final class FakePort implements Network {
             });
             peerStatuses.clear();
         }
+    }
+
+    @Override
+    public void setLostNodes(List<Integer> nodes) {
+        lostNodes = nodes;
+    }
+
+    /** Returns whether the handshake tells {@code peer} that it is lost, instead of refusing its history. */
+    boolean notifiesLostNode(int peer, HistoryStatus status) {
+        return lostNodes.contains(peer)
+                && !Histories.areCompatible(historyStatus, status)
+                && Histories.appliesLostNodes(historyStatus, status.getHistory());
     }
 
     HistoryStatus getHistoryStatus() {

@@ -203,7 +203,9 @@ public enum Race implements KnownRace {
     HISTORY_ADMITS_FOUNDED_LOG(
             Bounds.MISSING_MOUNTS, "HistoryKeepsItsLog", "A coordinator with a history follows a leader without one."),
     MEMBER_KEEPS_FOUNDED_LOG(
-            Bounds.MISSING_MOUNTS, "HistoryKeepsItsLog", "A coordinator joins a history with the log of another group."),
+            Bounds.MISSING_MOUNTS,
+            "HistoryKeepsItsLog",
+            "A coordinator joins a history with the log of another group."),
     UNVERIFIED_SERVER_SERVES(
             Bounds.LATER_NODES, "LaterNodeIsSilent", "A server answers clients before it is verified."),
     RESTART_VERIFIES_ITSELF(Bounds.LATER_NODES, "LaterNodeIsSilent", "A process begins as verified."),

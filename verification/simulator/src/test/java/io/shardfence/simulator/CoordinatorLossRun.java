@@ -10,7 +10,6 @@ import io.shardfence.fakes.FakeNetwork;
 import io.shardfence.fakes.FakeScheduler;
 import io.shardfence.protocol.env.Tracer;
 import io.shardfence.protocol.wire.AdminReply;
-import io.shardfence.protocol.wire.ClusterHistory;
 import io.shardfence.protocol.wire.CoordinatorAction;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.RecoverCoordinatorsReply;
@@ -131,15 +130,6 @@ final class CoordinatorLossRun implements Tracer {
                     .isFalse();
             assertThat(script.readStatus().getIdleReason()).isNotEqualTo(ClusterState.ROLLBACK_REASON);
             script.waitForJobs();
-        }
-        ClusterHistory current =
-                cluster.findCoordinatorLeader().orElseThrow().getHistory().getHistory();
-        if (!List.of(current.getId(), current.getParentId())
-                .contains(deadServer.getHistory().getId())) {
-            assertThat(deadServer.isRunning())
-                    .as("only a dead server misses two recoveries")
-                    .isFalse();
-            deadServer.replaceDisk(new FakeDisk(scheduler));
         }
         deadServer.start();
         script.waitUntilRecovered();

@@ -100,7 +100,8 @@ class UninitializedGroupTest {
                 .extracting(Hold::getStopId)
                 .contains("night");
         script.waitUntilRecovered();
-        assertThat(coordinators).allMatch(node -> node.getCoordinator().getView().findCommand("night") != null);
+        assertThat(coordinators)
+                .allMatch(node -> node.getCoordinator().getView().findCommand("night") != null);
         script.checkOwnersAndRows();
     }
 }

@@ -136,12 +136,13 @@ final class Survey {
                         .reduce(topology.getClusterVersion(), Math::max)));
     }
 
-    /** A server of a parent history has missed an earlier recovery or restore, and counts for nothing. */
+    /** A server of an ancestor history has missed an earlier recovery or restore, and counts for nothing. */
     private Set<Long> listCurrentHistories() {
         Set<Long> ids = new TreeSet<>();
         answers.values().forEach(answer -> ids.add(answer.survey().getHistory().getId()));
         answers.values()
-                .forEach(answer -> ids.remove(answer.survey().getHistory().getParentId()));
+                .forEach(answer ->
+                        Histories.listAncestorIds(answer.survey().getHistory()).forEach(ids::remove));
         ids.remove(0L);
         return ids;
     }

@@ -32,4 +32,10 @@ public interface Network {
      * If a history id other than 0 is replaced, every connection closes. Wrappers of a network need not forward this call.
      */
     default void setHistoryStatus(HistoryStatus status) {}
+
+    /**
+     * From now on, one of {@code nodes} that connects gets {@code Verification.LOST_NOTICE}, even if its history or version would be
+     * refused, provided that {@code Histories.appliesLostNodes}. Wrappers of a network need not forward this call.
+     */
+    default void setLostNodes(List<Integer> nodes) {}
 }

@@ -63,18 +63,17 @@ final class RecoveryResponder {
      */
     void onHistoryStatus(HistoryStatus status) {
         ClusterHistory child = status.getHistory();
-        if (child.getParentId() == 0
-                || child.getParentId() != history.getId()
+        if (!Histories.listAncestorIds(child).contains(history.getId())
                 || server.getNowMs() - lastLeaderTimeMs < LEADER_TIMEOUT_MS) {
             return;
         }
-        if (child.getWindowId() == 0) {
+        if (Histories.isRecoveredFrom(child, history.getId())) {
             LOG.warn("following the recovered coordinators: history={}", Histories.formatId(child.getId()));
             voidEarlierTokens(child);
             history.adoptChild(child);
         } else if (status.getVerified() && history.isVerified()) {
             LOG.warn(
-                    "a restore of volumes has begun history {}, so this server answers no client until it hears a coordinator leader of its own",
+                    "a restore of volumes has led to history {}, so this server answers no client until it hears a coordinator leader of its own",
                     Histories.formatId(child.getId()));
             verification.setSuperseded(true);
         }

@@ -28,6 +28,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +39,8 @@ public final class DataDirectory implements HistoryStore, AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
     private static final String LOCK_FILE = "lock";
+    private static final String RECOVERED_ANCESTORS_KEY = "recovered_ancestor_ids";
+    private static final String RESTORED_ANCESTORS_KEY = "restored_ancestor_ids";
     static final String LOG_DIRECTORY = "log";
     static final String STATE_DIRECTORY = "state";
 
@@ -224,6 +227,8 @@ public final class DataDirectory implements HistoryStore, AutoCloseable {
                 .setId(readId(identity, "history_id"))
                 .setParentId(readId(identity, "parent_history_id"))
                 .setWindowId(readId(identity, "window_id"))
+                .addAllRecoveredAncestorIds(readIds(identity, RECOVERED_ANCESTORS_KEY))
+                .addAllRestoredAncestorIds(readIds(identity, RESTORED_ANCESTORS_KEY))
                 .build();
         // A migration that refuses the directory must leave it unchanged.
         if (!needsMigration()) {
@@ -233,7 +238,17 @@ public final class DataDirectory implements HistoryStore, AutoCloseable {
 
     /** Formats up to 7 have no such key. Their node takes its history id from its stored topology. */
     private long readId(Properties identity, String key) {
-        String text = identity.getProperty(key, "0");
+        return parseId(key, identity.getProperty(key, "0"));
+    }
+
+    private List<Long> readIds(Properties identity, String key) {
+        String text = identity.getProperty(key, "");
+        return text.isEmpty()
+                ? List.of()
+                : Stream.of(text.split(",", -1)).map(id -> parseId(key, id)).toList();
+    }
+
+    private long parseId(String key, String text) {
         try {
             return Histories.parseId(text);
         } catch (IllegalArgumentException e) {
@@ -249,7 +264,16 @@ public final class DataDirectory implements HistoryStore, AutoCloseable {
                         + node.name() + "\nnode_id=" + node.id() + "\nhistory_id="
                         + Histories.formatId(newHistory.getId()) + "\nparent_history_id="
                         + Histories.formatId(newHistory.getParentId()) + "\nwindow_id="
-                        + Histories.formatId(newHistory.getWindowId()) + "\n");
+                        + Histories.formatId(newHistory.getWindowId()) + "\n"
+                        + formatIds(RECOVERED_ANCESTORS_KEY, newHistory.getRecoveredAncestorIdsList())
+                        + formatIds(RESTORED_ANCESTORS_KEY, newHistory.getRestoredAncestorIdsList()));
+    }
+
+    /** The keys are optional, and release 0.7.0 ignores them, so they need no format of their own. */
+    private static String formatIds(String key, List<Long> ids) {
+        return ids.isEmpty()
+                ? ""
+                : ids.stream().map(Histories::formatId).collect(Collectors.joining(",", key + "=", "\n"));
     }
 
     /** The log and the tables hold the rows unencrypted. */

@@ -88,6 +88,9 @@ class DataDirectoryTest {
         ClusterHistory history = ClusterHistory.newBuilder()
                 .setId(-2)
                 .setParentId(1)
+                .addRecoveredAncestorIds(-2)
+                .addRecoveredAncestorIds(3)
+                .addRestoredAncestorIds(4)
                 .setWindowId(7)
                 .build();
         try (DataDirectory data = DataDirectory.open(file, node)) {
