@@ -174,11 +174,18 @@ final class ReshardDriver extends JobDriver {
         Iterator<TrackedCopy> iterator = queue.iterator();
         while (iterator.hasNext() && (!needsSlot || hasFreeSlot(job))) {
             TrackedCopy tracked = iterator.next();
-            iterator.remove();
-            tracked.catchUpDeferred = false;
-            opener.setCatchingUp(tracked, needsSlot);
-            directives.markChanged(tracked.copy.getDonor());
+            if (!needsSlot || (isReachable(tracked.copy.getDonor()) && isReachable(tracked.copy.getRecipient()))) {
+                iterator.remove();
+                tracked.catchUpDeferred = false;
+                opener.setCatchingUp(tracked, needsSlot);
+                directives.markChanged(tracked.copy.getDonor());
+            }
         }
+    }
+
+    /** Unlike {@link LeaderContext#isResponsive}, this holds before the shard has answered the first list of this term. */
+    private boolean isReachable(int shard) {
+        return context.reports().getLeaderNode(shard) != 0 && !context.laggingShards().contains(shard);
     }
 
     private void endCatchUp(TrackedCopy tracked) {

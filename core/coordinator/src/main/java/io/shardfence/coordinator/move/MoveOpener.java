@@ -80,6 +80,8 @@ public final class MoveOpener {
     public void setCatchingUp(TrackedCopy tracked, boolean catchingUp) {
         if (tracked.catchingUp != catchingUp) {
             tracked.catchingUp = catchingUp;
+            // The wait for the slot was no stall.
+            tracked.lastProgressMs = catchingUp ? context.getNowMs() : tracked.lastProgressMs;
             catchUpCount += catchingUp ? 1 : -1;
             countSlots(tracked.copy.getJob(), catchingUp ? 1 : -1);
         }

@@ -63,7 +63,7 @@ public final class StallMonitor {
     private boolean isTimed(TrackedCopy tracked) {
         Copy copy = tracked.copy;
         if (!tracked.stage.isFrozen()) {
-            return tracked.stage == MoveStage.COPYING && copy.holdsSlot();
+            return tracked.stage == MoveStage.COPYING && tracked.holdsSlot();
         }
         return !copy.isReshard()
                 || context.state().copies.getJobCopies(copy.getJob()).iterator().next() == copy;
