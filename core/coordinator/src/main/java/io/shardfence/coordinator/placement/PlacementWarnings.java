@@ -68,7 +68,6 @@ public record PlacementWarnings(LeaderContext context) {
 
     private Optional<String> describeSpread(FailureDomain kind) {
         List<String> examples = context.state().getTopology().getShardsList().stream()
-                .filter(shard -> shard.getStatus() != ShardStatus.SHARD_STATUS_RETIRED)
                 .map(shard -> kind.findCritical(
                                 context.state().membership::getNode,
                                 shard.getChangePaused()

@@ -87,6 +87,7 @@ final class ReplicaPlan {
                             .toList(),
                     earlier,
                     idleMs);
+            planEach(shards, planner::spreadRetiredShard);
         }
     }
 

@@ -216,6 +216,29 @@ final class ReplicaPlanner {
         return changed;
     }
 
+    /**
+     * Moves one replica of a retired shard, if that spreads it better over zones or hosts. Stops and backups need its quorum. It has
+     * no rows, so it needs no room, and counts for no server's share.
+     */
+    Optional<ShardInfo> spreadRetiredShard(ShardInfo shard) {
+        List<Integer> replicas = shard.getTargetReplicasList();
+        if (shard.getStatus() != ShardStatus.SHARD_STATUS_RETIRED
+                || Topologies.isChangingReplicas(shard)
+                || !servers.available().containsAll(replicas)
+                || !placement.mayLackSpread(replicas, candidates)) {
+            return Optional.empty();
+        }
+        return replicas.stream()
+                .flatMap(source -> placement
+                        .chooseSuccessor(replicas, source, candidates.servers(), candidates)
+                        .map(server -> setTargets(shard, Topologies.substituteReplica(replicas, source, server))
+                                .setRebalancing(true)
+                                .build())
+                        .stream())
+                .filter(draft -> improvesSpread(shard, draft))
+                .findFirst();
+    }
+
     boolean improvesSpread(ShardInfo shard, ShardInfo draft) {
         return sumSharingCosts(draft.getTargetReplicasList()) < sumSharingCosts(shard.getTargetReplicasList());
     }
