@@ -13,12 +13,12 @@ import java.util.Set;
  *
  * @param available may receive replicas and leadership
  * @param lost are silent, stalled or have a damaged store, and their replicas are rebuilt even under a hold
- * @param leaving still run, and no hold or pause bars their removal
+ * @param leaving are not lost, and no hold or pause bars their removal
  * @param inMaintenance keep their replicas, but lead no shard; this includes those whose repair is deferred
  */
 public record ServerStates(
         Set<Integer> available, Set<Integer> lost, Set<Integer> leaving, Set<Integer> inMaintenance) {
-    /** The operator has given up a server that is leaving, so the repair timeout does not apply to it. */
+    /** This replaces the repair timeout for a server that the operator has given up. */
     private static final long LEAVING_SILENCE_TIMEOUT_MS = 1_000;
 
     public static ServerStates classifyServers(LeaderContext context, Topology topology) {
@@ -42,7 +42,7 @@ public record ServerStates(
     }
 
     private static boolean isRepairDeferred(LeaderContext context, NodeInfo node) {
-        return !node.getLeaving()
+        return !isGivenUp(context, node)
                 && !context.state().getTopology().getLostNodesList().contains(node.getId())
                 && context.liveness()
                         .getMassOutages()
@@ -62,11 +62,27 @@ public record ServerStates(
             return true;
         }
         long silentMs = context.liveness().getSilentMs(server.getId());
-        return server.getLeaving()
-                ? silentMs >= LEAVING_SILENCE_TIMEOUT_MS
-                : silentMs >= context.state().getSettings().getRepairTimeoutMs()
-                        && !isInMaintenance(context, server)
-                        && !isRepairDeferred(context, server);
+        long timeoutMs = isGivenUp(context, server)
+                ? LEAVING_SILENCE_TIMEOUT_MS
+                : context.state().getSettings().getRepairTimeoutMs();
+        return silentMs >= timeoutMs && !isInMaintenance(context, server) && !isRepairDeferred(context, server);
+    }
+
+    /**
+     * Returns whether {@code server} has not run steadily since before a command removed it. One that falls silent later may only
+     * be restarting, and a repair would ignore the job's pause, the holds and the spread over zones.
+     */
+    private static boolean isGivenUp(LeaderContext context, NodeInfo server) {
+        if (!server.getLeaving() || context.liveness().isWorking(server.getId())) {
+            return false;
+        }
+        // A coordinator that has restarted knows only the silence, which it takes over from the others.
+        long absentMs = Math.max(
+                context.liveness().getUnsteadyMs(server.getId()),
+                context.liveness().getSilentMs(server.getId()));
+        long absentSinceUs = context.getNowUs() - 1000 * absentMs;
+        return context.state().jobs.listRemovals(server.getName()).stream()
+                .anyMatch(job -> absentSinceUs <= job.getDescription().getBeginTimeUs());
     }
 
     public boolean needsReplacement(int server) {
@@ -89,13 +105,11 @@ public record ServerStates(
         int id = node.getId();
         if (isLost(context, node)) {
             lost.add(id);
-        } else if (node.getLeaving()) {
-            if (context.state().nodes.canContinueRemoval(node)) {
-                leaving.add(id);
-            }
+        } else if (node.getLeaving() && context.state().nodes.canContinueRemoval(node)) {
+            leaving.add(id);
         } else if (isInMaintenance(context, node) || isRepairDeferred(context, node)) {
             inMaintenance.add(id);
-        } else if (context.liveness().isWorking(id)) {
+        } else if (!node.getLeaving() && context.liveness().isWorking(id)) {
             available.add(id);
         }
     }

@@ -185,7 +185,8 @@ final class ReshardDriver extends JobDriver {
 
     /** Unlike {@link LeaderContext#isResponsive}, this holds before the shard has answered the first list of this term. */
     private boolean isReachable(int shard) {
-        return context.reports().getLeaderNode(shard) != 0 && !context.laggingShards().contains(shard);
+        return context.reports().getLeaderNode(shard) != 0
+                && !context.laggingShards().contains(shard);
     }
 
     private void endCatchUp(TrackedCopy tracked) {

@@ -6,7 +6,6 @@ import io.shardfence.coordinator.state.FailureDomain;
 import io.shardfence.coordinator.state.PlacementRules;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.NodeRole;
-import io.shardfence.protocol.wire.ShardStatus;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Comparator;

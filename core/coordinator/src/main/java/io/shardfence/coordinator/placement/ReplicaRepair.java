@@ -183,7 +183,7 @@ public final class ReplicaRepair {
                 ServerStates.classifyServers(context, context.state().getTopology());
         return Membership.getMembers(context.state().getTopology(), NodeRole.NODE_ROLE_SERVER).stream()
                 .filter(server -> !context.liveness().isWorking(server)
-                        && !servers.lost().contains(server)
+                        && !servers.needsReplacement(server)
                         && !servers.inMaintenance().contains(server)
                         && !loads.getDiskSpace().getShards(server).isEmpty())
                 .limit(MAX_DESCRIPTION_COUNT)

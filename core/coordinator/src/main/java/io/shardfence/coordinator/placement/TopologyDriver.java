@@ -139,6 +139,9 @@ public final class TopologyDriver {
         return node.getRole() == NodeRole.NODE_ROLE_COORDINATOR
                 ? context.replica().hasTargetMembers()
                 : servers.needsReplacement(node.getId())
+                        && context.state()
+                                .nodes
+                                .canCommitRemoval(node, servers.lost().contains(node.getId()))
                         && topology.getShardsList().stream()
                                 .noneMatch(shard ->
                                         shard.getReplicasList().contains(node.getId()) || isCommitWitness(shard, node));

@@ -100,7 +100,10 @@ final class JobActions {
             return state.schedule.records.mayBeDeleted(id)
                     ? Outcomes.createRejected("job " + id
                             + " is not active, and may have committed: the records of old scheduled jobs are deleted")
-                    : Outcomes.createNotFound("job " + id + " does not exist, and can no longer begin");
+                    : state.nodes
+                            .findAbortRefusal(id)
+                            .orElseGet(() ->
+                                    Outcomes.createNotFound("job " + id + " does not exist, and can no longer begin"));
         }
         if (job.getState() == JobState.JOB_STATE_COMMITTED) {
             context.tracer.hitProbe(CoordinatorProbe.ABORT_TOO_LATE);

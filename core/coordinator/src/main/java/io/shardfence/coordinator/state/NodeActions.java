@@ -3,6 +3,8 @@ package io.shardfence.coordinator.state;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.ReplicaPlacement;
 import io.shardfence.protocol.Topologies;
+import io.shardfence.protocol.env.VersionRange;
+import io.shardfence.protocol.wire.AuditRecord;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CoordinatorAction;
@@ -78,6 +80,29 @@ public final class NodeActions {
         return state.jobs.listRemovals(node.getName()).stream().allMatch(job -> state.canOpenMoves(job.getId()));
     }
 
+    /** The replicas of a lost server are rebuilt under a pause too, but from version 9 its job stays, so that it can be aborted. */
+    public boolean canCommitRemoval(NodeInfo node, boolean isLost) {
+        if (!isLost) {
+            return canContinueRemoval(node);
+        }
+        return Topologies.getClusterVersion(state.getTopology()) < VersionRange.VERSION_9
+                || state.jobs.listRemovals(node.getName()).stream().noneMatch(ActiveJob::isPaused);
+    }
+
+    /** Returns the refusal of an abort of {@code id}, if that command has removed a coordinator. Such a removal is no job. */
+    Optional<Outcome> findAbortRefusal(String id) {
+        AuditRecord record = state.commands.findRecord(id);
+        String name = record == null ? "" : record.getCommand().getChangeNode().getRemove();
+        if (record == null
+                || name.isEmpty()
+                || record.getOutcome().getStatus() != OutcomeStatus.OUTCOME_STATUS_OK
+                || Topologies.getClusterVersion(state.getTopology()) < VersionRange.VERSION_9) {
+            return Optional.empty();
+        }
+        return Optional.of(Outcomes.createRejected(
+                "command " + id + " has begun the removal of " + name + ", which is no job and cannot be aborted"));
+    }
+
     Outcome changeNode(Command command, CoordinatorAction action) {
         ChangeNodeCommand change = command.getChangeNode();
         boolean beginsJob = findRemovedServer(change, action) != null;
@@ -105,13 +130,13 @@ public final class NodeActions {
         return outcome;
     }
 
-    /** A removal commits in the step that removes its server. Under a hold or a pause, only one of {@code lostServers} may go. */
+    /** A removal commits in the step that removes its server. Under a hold, only one of {@code lostServers} may go. */
     boolean updateTopology(UpdateTopology update, List<Integer> lostServers) {
         List<NodeInfo> removedNodes = state.getTopology().getNodesList().stream()
                 .filter(node -> update.getRemovedNodesList().contains(node.getId()))
                 .toList();
         boolean isAllowed =
-                removedNodes.stream().allMatch(node -> lostServers.contains(node.getId()) || canContinueRemoval(node));
+                removedNodes.stream().allMatch(node -> canCommitRemoval(node, lostServers.contains(node.getId())));
         if (!isAllowed
                 || (update.getExpectsNoHold() && state.holds.isHeld())
                 || !state.membership.updateTopology(update)) {
