@@ -23,6 +23,8 @@ public final class TopologyDeltas {
                 .setBaseVersion(base.getVersion())
                 .setBaseLeadershipId(base.getLeadershipId())
                 .setKeepsUserTable(next.hasUserTable() && next.getUserTable().equals(base.getUserTable()))
+                .setKeepsRepositoryIds(next.getRepositoryIdsCount() > 0
+                        && next.getRepositoryIdsMap().equals(base.getRepositoryIdsMap()))
                 .setKeepsDiskSizes(next.getDiskSizesList().equals(base.getDiskSizesList()));
         Topology.Builder changes = next.toBuilder().clearNodes().clearShards();
         if (delta.getKeepsDiskSizes()) {
@@ -30,6 +32,9 @@ public final class TopologyDeltas {
         }
         if (delta.getKeepsUserTable()) {
             changes.clearUserTable();
+        }
+        if (delta.getKeepsRepositoryIds()) {
+            changes.clearRepositoryIds();
         }
         base.getJoinIdsMap().keySet().forEach(changes::removeJoinIds);
         Map<Integer, NodeInfo> baseNodes = indexNodes(base);
@@ -105,6 +110,9 @@ public final class TopologyDeltas {
         }
         if (delta.getKeepsUserTable()) {
             next.setUserTable(base.getUserTable());
+        }
+        if (delta.getKeepsRepositoryIds()) {
+            next.putAllRepositoryIds(base.getRepositoryIdsMap());
         }
         return next.build();
     }

@@ -43,6 +43,19 @@ class RecentTopologiesTest {
     }
 
     @Test
+    void deltaOmitsUnchangedRepositoryIds() {
+        Topology base = createTopology().toBuilder()
+                .putRepositoryIds("/mnt/backups", "id")
+                .build();
+        Topology next = base.toBuilder().setVersion(base.getVersion() + 1).build();
+
+        TopologyDelta delta = TopologyDeltas.createDelta(base, next).orElseThrow();
+
+        assertThat(delta.getChanges().getRepositoryIdsMap()).isEmpty();
+        assertThat(TopologyDeltas.applyDeltas(base, List.of(delta))).isEqualTo(next);
+    }
+
+    @Test
     void sameVersionOfAnotherLeadershipIsNoBase() {
         Topology base = createTopology();
         recent.addTopology(base);
