@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shardfence.checker.OperationType;
 import io.shardfence.client.DataResult;
 import io.shardfence.fakes.FakeNetwork;
+import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.StartScrubCommand;
 import io.shardfence.raft.RaftOptions;
@@ -75,6 +76,26 @@ class SuccessiveRebuildsTest extends WrongRowScenario {
     }
 
     @Test
+    void comparisonWhoseIndependentReplicaIsRebuiltConfirmsNothing() {
+        startCluster();
+        injectFault(source, Fault.MISSING, 17);
+        FakeNetwork.MessageFilter filter =
+                (sender, receiver, lane, message) -> !message.getScrub().hasDigest();
+        cluster.getNetwork().addFilter(filter);
+        replaceStores(followers.get(0));
+        simulation.waitUntil(
+                "the comparison runs",
+                () -> source.findShardState(0).getScrub().getComparison().hasCursor());
+        rebuildInPlace(followers.get(1));
+
+        cluster.getNetwork().removeFilter(filter);
+
+        simulation.waitUntil(
+                "the discarded stores are gone", () -> !followers.get(0).getDisk().hasDiscardedStores());
+        assertThat(followers.get(0).getDisk().hasArchivedDiscardedStores()).isTrue();
+    }
+
+    @Test
     void storesAreDeletedAfterTheirReplicasEqualAnIndependentOne() {
         startCluster();
         for (SimulatedNode follower : followers) {
@@ -107,6 +128,18 @@ class SuccessiveRebuildsTest extends WrongRowScenario {
                 (sender, receiver, lane, message) -> !message.getScrub().hasRequestsPass();
         cluster.getNetwork().addFilter(filter);
         return filter;
+    }
+
+    /** Lets {@code node} meet a damaged block, and waits until it has the rows of the source. */
+    private void rebuildInPlace(SimulatedNode node) {
+        byte[] key = WrongRows.listRowKeys(node, 0).get(0);
+        var damagedState = node.findShardState(0);
+        node.getDisk().corruptRange(KeyRange.createClosed(key, key));
+        node.getStateStore().read(List.of(key), 0, values -> {});
+        simulation.waitUntil(
+                "the replica is rebuilt",
+                () -> node.findShardState(0) != null && node.findShardState(0) != damagedState);
+        assertThat(readRows(node, 0)).isEqualTo(readRows(source, 0));
     }
 
     /** Restarts {@code node} as after the damage of a file that all its replicas share, and waits for their rebuild. */

@@ -207,7 +207,8 @@ public final class ScrubDriver {
         ScrubVote vote = new ScrubVote(step.answers());
         if (step.answers().size() < step.nodes().size()) {
             requestDigests(step);
-        } else if (vote.isClean()) {
+        } else if (vote.isClean() && !vote.hasSingleOrigin()) {
+            // The nodes had two origins when they were selected, but a rebuild since then may have left only one.
             step = null;
             server.env().tracer().hitProbe(ShardProbe.NEW_REPLICA_COMPARED);
             comparison.onStepAgreed();

@@ -95,8 +95,7 @@ public final class ReplacedStores {
     }
 
     public synchronized void discardKeptStores() throws IOException {
-        deleteDiscardedStores();
-        renameIfPresent(keptPath, discardedPath);
+        renameIfPresent(keptPath, chooseDiscardedPath());
         deleteDiscardedStoresIfSpaceIsShort();
     }
 
@@ -110,12 +109,18 @@ public final class ReplacedStores {
                 Files.exists(directory.resolve(KEEP_REQUEST)) || Files.exists(directory.resolve(DELETE_REQUEST));
         restoreStores(directory.resolve(RESTORE_REQUEST));
         moveStores(directory.resolve(KEEP_REQUEST), keptPath);
-        if (Files.exists(directory.resolve(DELETE_REQUEST))) {
-            deleteDiscardedStores();
-            moveStores(directory.resolve(DELETE_REQUEST), discardedPath);
-        }
+        moveStores(directory.resolve(DELETE_REQUEST), chooseDiscardedPath());
         deleteDiscardedStoresIfSpaceIsShort();
         return replacesStores;
+    }
+
+    /** Earlier stores that still await their comparison may have a row that the later ones lack, so those go into a subdirectory. */
+    private Path chooseDiscardedPath() {
+        Path path = discardedPath;
+        for (int index = 1; Files.exists(path); index++) {
+            path = discardedPath.resolve(Integer.toString(index));
+        }
+        return path;
     }
 
     /** The rebuild needs the size of the stores again, and must not make the disk look full to the coordinator. */

@@ -242,6 +242,24 @@ class ReplacedStoresTest {
         assertThat(path.resolve("discarded")).doesNotExist();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void secondReplacementKeepsTheUncomparedStoresOfTheFirst(boolean keepsStores) throws IOException {
+        moveStoresAside().discardKeptStores();
+        List<Path> tables = listFiles("discarded/state", ".sst");
+        try (DataDirectory data = openDirectory()) {
+            data.openLogStore(tasks).close();
+            data.getReplacedStores().requestReplacement(keepsStores);
+        }
+
+        try (DataDirectory data = openDirectory()) {
+            data.getReplacedStores().discardKeptStores();
+        }
+
+        assertThat(tables).isNotEmpty().allMatch(Files::exists);
+        assertThat(path.resolve("discarded/1/log")).isDirectory();
+    }
+
     @Test
     void onlyTheStartThatReplacesTheStoresReportsIt() throws IOException {
         new ReplacedStores(path).requestReplacement(false);
