@@ -2,6 +2,7 @@ package io.shardfence.api.data;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
+import io.shardfence.protocol.Transactions;
 import io.shardfence.protocol.env.Scheduler;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.routing.KeyQueues;
@@ -17,16 +18,21 @@ final class OrderedWrites {
     private static final int WRITE_OVERHEAD_BYTES = 1 << 10;
     /**
      * A server reserves the largest possible reply of each write that returns a value, which without a limit allows 31 at a time. So
-     * such writes are sent with this limit while results are small, and one that exceeds it, and so has no effect, is sent again.
+     * such writes are sent with a limit of at least this, and one that exceeds its limit, and so has no effect, is sent again.
      */
     private static final int SMALL_RESULT_BYTES = 16 << 10;
+    /** For the sum of the larger limits of first attempts. One large result must not slow a burst of small ones. */
+    private static final long MAX_PREDICTED_BYTES = 32 << 20;
 
     private final Scheduler scheduler;
     private final Sender sender;
     private final ArrayDeque<Write> released = new ArrayDeque<>();
     private final KeyQueues<Write> queues = new KeyQueues<>(released::add);
     private long waitingBytes;
-    private boolean expectsLargeResult;
+    /** Twice the size of the last result if that was large, and else SMALL_RESULT_BYTES. */
+    private int expectedResultBytes = SMALL_RESULT_BYTES;
+
+    private long predictedBytes;
 
     /** Keeps unconditional SETs in order by itself, and never calls back within the call. */
     interface Sender {
@@ -98,14 +104,20 @@ final class OrderedWrites {
             if (timeoutMs <= 0) {
                 String reason = "an earlier write of the key was pending until the timeout";
                 finishWrite(write, new DataResult(DataResult.Status.UNAVAILABLE, ByteString.EMPTY, reason));
+            } else if (!request.returnsValue()) {
+                sendWrite(write, 0, 0, timeoutMs);
+            } else if (expectedResultBytes > SMALL_RESULT_BYTES && predictedBytes + expectedResultBytes <= MAX_PREDICTED_BYTES) {
+                sendWrite(write, expectedResultBytes, expectedResultBytes, timeoutMs);
             } else {
-                sendWrite(write, request.returnsValue() && !expectsLargeResult ? SMALL_RESULT_BYTES : 0, timeoutMs);
+                sendWrite(write, SMALL_RESULT_BYTES, 0, timeoutMs);
             }
         }
     }
 
-    private void sendWrite(Write write, int maxValueBytes, long timeoutMs) {
+    /** A {@code maxValueBytes} of 0 is no limit. {@code countedBytes} are part of {@link #predictedBytes} until the reply. */
+    private void sendWrite(Write write, int maxValueBytes, int countedBytes, long timeoutMs) {
         Request request = write.request;
+        predictedBytes += countedBytes;
         sender.execute(
                 request.kind(),
                 request.key(),
@@ -114,17 +126,24 @@ final class OrderedWrites {
                 timeoutMs,
                 request.isCancelled(),
                 result -> {
-                    boolean lacksReplySpace = result.equals(DataResult.NO_REPLY_SPACE);
-                    if (request.returnsValue()) {
-                        expectsLargeResult = lacksReplySpace || result.value().size() > SMALL_RESULT_BYTES;
+                    predictedBytes -= countedBytes;
+                    if (result.equals(DataResult.NO_REPLY_SPACE)) {
+                        boolean hasLargerLimit = maxValueBytes == SMALL_RESULT_BYTES && expectedResultBytes > maxValueBytes;
+                        sendWrite(write, hasLargerLimit ? expectedResultBytes : 0, 0, Math.max(0, request.deadlineMs() - scheduler.getNowMs()));
+                        return;
                     }
-                    if (lacksReplySpace) {
-                        sendWrite(write, 0, Math.max(0, request.deadlineMs() - scheduler.getNowMs()));
-                    } else {
-                        finishWrite(write, result);
-                        startReleasedWrites();
+                    if (request.returnsValue() && !result.isFailure()) {
+                        recordResultSize(result.value().size());
                     }
+                    finishWrite(write, result);
+                    startReleasedWrites();
                 });
+    }
+
+    private void recordResultSize(int resultBytes) {
+        int maxResultBytes = Transactions.getMaxResultBytes(OperationKind.OPERATION_KIND_TRANSACTION);
+        expectedResultBytes =
+                resultBytes > SMALL_RESULT_BYTES ? Math.min(2 * resultBytes, maxResultBytes) : SMALL_RESULT_BYTES;
     }
 
     private void finishWrite(Write write, DataResult result) {
