@@ -7,7 +7,7 @@ A reconnection between two `WATCH`es lost the first. A graceful shutdown caused 
 
 **Fix.**
 
-- A shutdown serves a connection that has a watch or a `MULTI` until that ends, for up to the drain's 5.5 s, and closes it directly afterwards.
+- A shutdown serves a connection that has a watch or a `MULTI` until that ends, for up to [3.2 s](datapath-1.md), and closes it directly afterwards.
 - The first plain write on a connection that has named itself Lettuce waits 50 ms (`ReplayCheck`). If an `EXEC` or `DISCARD` then lies ahead without a `MULTI`, the router queues the commands up to it, and the `EXEC` aborts for lack of a watch. That covers the manual's loop after a crash too.
 - The manual names the setting with which each client does not reconnect inside a transaction.
 
@@ -30,7 +30,7 @@ Only the client knows that it has reconnected. So the bug stays a known issue fo
 | A user option that refuses unwatched writes | It covers only the first case, and is off by default. |
 | Refuse a transaction that writes an unwatched key | That breaks valid programs, and misses a first key that was only read. |
 
-**Cost.** 50 ms once for each Lettuce connection whose first write is a plain one. An idle connection with a watch delays a shutdown by up to 5.5 s.
+**Cost.** 50 ms once for each Lettuce connection whose first write is a plain one. An idle connection with a watch delays a shutdown by 3.2 s.
 
 **Tests.** `InterruptedTransactionTest`, in which `restWhoseExecComesLateHasNoEffect` is the first case and is expected to fail. `StockReconnectTest` cuts the connection of six libraries at the second `WATCH` and at the `SET`.
 `redis-cli` was tried once against a mock server: it reconnects and sends the rest, and has no setting against that.

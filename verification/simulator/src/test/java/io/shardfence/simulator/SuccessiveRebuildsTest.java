@@ -91,7 +91,8 @@ class SuccessiveRebuildsTest extends WrongRowScenario {
         cluster.getNetwork().removeFilter(filter);
 
         simulation.waitUntil(
-                "the discarded stores are gone", () -> !followers.get(0).getDisk().hasDiscardedStores());
+                "the discarded stores are gone",
+                () -> !followers.get(0).getDisk().hasDiscardedStores());
         assertThat(followers.get(0).getDisk().hasArchivedDiscardedStores()).isTrue();
     }
 

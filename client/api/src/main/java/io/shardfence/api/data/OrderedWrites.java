@@ -106,7 +106,8 @@ final class OrderedWrites {
                 finishWrite(write, new DataResult(DataResult.Status.UNAVAILABLE, ByteString.EMPTY, reason));
             } else if (!request.returnsValue()) {
                 sendWrite(write, 0, 0, timeoutMs);
-            } else if (expectedResultBytes > SMALL_RESULT_BYTES && predictedBytes + expectedResultBytes <= MAX_PREDICTED_BYTES) {
+            } else if (expectedResultBytes > SMALL_RESULT_BYTES
+                    && predictedBytes + expectedResultBytes <= MAX_PREDICTED_BYTES) {
                 sendWrite(write, expectedResultBytes, expectedResultBytes, timeoutMs);
             } else {
                 sendWrite(write, SMALL_RESULT_BYTES, 0, timeoutMs);
@@ -128,8 +129,13 @@ final class OrderedWrites {
                 result -> {
                     predictedBytes -= countedBytes;
                     if (result.equals(DataResult.NO_REPLY_SPACE)) {
-                        boolean hasLargerLimit = maxValueBytes == SMALL_RESULT_BYTES && expectedResultBytes > maxValueBytes;
-                        sendWrite(write, hasLargerLimit ? expectedResultBytes : 0, 0, Math.max(0, request.deadlineMs() - scheduler.getNowMs()));
+                        boolean hasLargerLimit =
+                                maxValueBytes == SMALL_RESULT_BYTES && expectedResultBytes > maxValueBytes;
+                        sendWrite(
+                                write,
+                                hasLargerLimit ? expectedResultBytes : 0,
+                                0,
+                                Math.max(0, request.deadlineMs() - scheduler.getNowMs()));
                         return;
                     }
                     if (request.returnsValue() && !result.isFailure()) {

@@ -12,6 +12,7 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.handler.ssl.SslHandler;
 import io.shardfence.routing.Caller;
+import io.shardfence.server.node.Listener;
 import io.shardfence.transport.MemoryBudget;
 import io.shardfence.transport.MemoryBudget.ClientWait;
 import java.io.IOException;
@@ -39,6 +40,10 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     private static final int MAX_FORCED_INPUT_BYTES = 4 * MAX_READ_BYTES;
 
     private static final int MAX_TURN_COMMAND_COUNT = 256;
+
+    /** Leaves the last command that starts its whole timeout before the process exits. */
+    private static final long TRANSACTION_DRAIN_TIMEOUT_MS =
+            Math.max(0, Listener.DRAIN_REQUEST_TIMEOUT_MS - Keyspace.TIMEOUT_MS);
 
     private final Channel channel;
     private final RouterContext router;
@@ -75,6 +80,8 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     private boolean closing;
     /** The connection begins closing once it is outside a transaction. */
     private boolean draining;
+    /** An open transaction no longer delays that. */
+    private boolean drainTimedOut;
 
     private record StartingCommand(Execution execution, Consumer<Reply> slot) {}
 
@@ -111,7 +118,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
                 new ConnectionMemory(router, channel.eventLoop(), outageClock, turnTrigger, this::abortConnection);
         this.history = new InputHistory(router.monitor());
         this.transaction = new TransactionCommands(history, memory);
-        this.replayCheck = new ReplayCheck(channel.eventLoop(), router.monitor(), () -> input, turnTrigger);
+        this.replayCheck = new ReplayCheck(channel.eventLoop(), router.monitor(), memory, () -> input, turnTrigger);
         this.dispatcher = new CommandDispatcher(router, handshake, transaction, replayCheck);
         this.parser = new RequestParser(memory);
         this.window =
@@ -123,17 +130,27 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     }
 
     /**
-     * Serves an open transaction to its end, answers the commands that have started, and then closes. A client that reconnects by itself
+     * Serves an open transaction to its end or its timeout, answers the commands that have started, and then closes. A client that reconnects by itself
      * would send the rest of that transaction as plain writes, or watch only its later keys.
      */
     void closeGracefully() {
         draining = true;
         closeIfDrained();
+        if (!closing) {
+            var timer = channel.eventLoop()
+                    .schedule(this::timeOutDrain, TRANSACTION_DRAIN_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+            var unused = channel.closeFuture().addListener(closed -> timer.cancel(false));
+        }
+        turnTrigger.run();
+    }
+
+    private void timeOutDrain() {
+        drainTimedOut = true;
         turnTrigger.run();
     }
 
     private void closeIfDrained() {
-        closing |= draining && !transaction.isOpen() && !replayCheck.isUndecided();
+        closing |= draining && (drainTimedOut || !transaction.isOpen()) && !replayCheck.isUndecided();
     }
 
     @Override
@@ -174,7 +191,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         boolean isFull = input.readableBytes() >= maxInputBytes;
         if (hasExcessInput()) {
             abortConnection();
-        } else if (isFull && !shouldReadAhead()) {
+        } else if (isFull && !shouldReadAhead() && !replayCheck.needsInput()) {
             setReading(false);
         }
         router.monitor().runAfterNextPoll(() -> {

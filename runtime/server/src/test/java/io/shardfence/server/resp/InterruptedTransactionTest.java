@@ -4,15 +4,20 @@ import static io.shardfence.server.resp.TestConnection.encodeCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.fakes.KnownBugs;
+import io.shardfence.server.node.Listener;
+import io.shardfence.transport.MemoryBudget;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client that reconnects by itself sends the unanswered rest of its transaction on a new connection. */
 class InterruptedTransactionTest {
     private static final String WRITE = encodeCommand("SET", "{tag}key", "value");
+    private static final String LARGE_WRITE = encodeCommand("SET", "{tag}document", "v".repeat(100_000));
 
     private final TestConnection connection = new TestConnection(1, null);
 
@@ -43,6 +48,60 @@ class InterruptedTransactionTest {
 
         assertThat(connection.exchangeBytes(commands)).endsWith("+OK\r\n");
         assertThat(connection.channel.isOpen()).isFalse();
+    }
+
+    @Test
+    void shutdownAnswersEveryStartedCommandOfAConnectionWithALeftoverWatch() {
+        connection.runCommand("WATCH", "key");
+        connection.server.drainConnections(() -> {});
+        connection.runLoop(Listener.DRAIN_REQUEST_TIMEOUT_MS - Keyspace.TIMEOUT_MS - 1);
+        connection.sendBytes(WRITE);
+        connection.runLoop(2);
+
+        assertThat(connection.exchangeBytes(WRITE)).isEqualTo("+OK\r\n");
+        assertThat(connection.channel.isOpen()).isFalse();
+    }
+
+    /** The input arrives at 10 or 100 Mbit/s, and only while the connection reads. */
+    @ParameterizedTest
+    @CsvSource({"2, 12500", "2, 1250", "40, 12500"})
+    void largeRestHasNoEffect(int writeCount, int bytesPerMs) {
+        introduceLettuce();
+
+        sendInput(WRITE + LARGE_WRITE.repeat(writeCount) + encodeCommand("EXEC"), bytesPerMs);
+        connection.runLoop(2 * ReplayCheck.WAIT_MS);
+
+        assertThat(connection.readReplies()).startsWith("+QUEUED\r\n".repeat(writeCount + 1) + "-EXECABORT");
+        assertThat(connection.keyspace.rows).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2_000, 60_000})
+    void largeRestHasNoEffectWhileMemoryIsShort(int shortageMs) {
+        introduceLettuce();
+        MemoryBudget.Account other = connection.budget.openAccount(() -> {}, () -> {});
+        other.addBytes(2 * connection.budget.getLimitBytes());
+        var unused = connection
+                .channel
+                .eventLoop()
+                .schedule(() -> other.addBytes(-other.getHeldBytes()), shortageMs, TimeUnit.MILLISECONDS);
+
+        sendInput(WRITE + WRITE + LARGE_WRITE.repeat(4) + encodeCommand("EXEC"), 12_500);
+        connection.runLoop(2 * ReplayCheck.WAIT_MS);
+
+        assertThat(connection.readReplies()).doesNotContain("+OK").contains("EXEC");
+        assertThat(connection.keyspace.rows).isEmpty();
+    }
+
+    /** The first is larger than a transaction may be, and the second arrives for longer than the check waits. */
+    @ParameterizedTest
+    @CsvSource({"60, 12500", "20, 1250"})
+    void largePlainPipelineOfLettuceStartsBeforeItsEnd(int writeCount, int bytesPerMs) {
+        introduceLettuce();
+
+        sendInput(LARGE_WRITE.repeat(writeCount), bytesPerMs);
+
+        assertThat(connection.keyspace.getPendingCount()).isPositive();
     }
 
     @ParameterizedTest
@@ -89,6 +148,20 @@ class InterruptedTransactionTest {
 
         KnownBugs.expectFailure(
                 "resp-9", () -> assertThat(connection.keyspace.rows).isEmpty());
+    }
+
+    /** Stops once an operation has started. */
+    private void sendInput(String input, int bytesPerMs) {
+        int offset = 0;
+        for (int elapsedMs = 0; offset < input.length() && connection.keyspace.getPendingCount() == 0; elapsedMs++) {
+            assertThat(elapsedMs).isLessThan(100_000);
+            if (connection.channel.config().isAutoRead()) {
+                int endOffset = Math.min(input.length(), offset + bytesPerMs);
+                connection.sendBytes(input.substring(offset, endOffset));
+                offset = endOffset;
+            }
+            connection.runLoop(1);
+        }
     }
 
     private void introduceLettuce() {
