@@ -190,6 +190,24 @@ class JobProgressTest implements SlowWorkers.Behavior {
     }
 
     @Test
+    void outageDuringAScheduledVerificationDoesNotDelayTheNext() {
+        startCluster();
+        dropsCall = call -> call.getTask().hasVerifyItem();
+        sendRequest(repository.createScheduleRequest("schedule", 5_000));
+        simulation.waitWhile(() -> readVerifyJobId().isEmpty() ? Optional.of("no verification") : Optional.empty());
+        String interruptedId = readVerifyJobId();
+
+        cluster.getAllNodes().forEach(node -> node.getProcess().crash());
+        simulation.getScheduler().runFor(600_000);
+        dropsCall = call -> false;
+        simulation.startCluster();
+        simulation.getScheduler().runFor(100_000);
+
+        assertThat(simulation.readJob(interruptedId).hasResult()).isTrue();
+        assertThat(readVerifyJobId()).isNotEqualTo(interruptedId);
+    }
+
+    @Test
     void retriedFailureIsShownAsTheWait() {
         startCluster();
         failsUploads = true;
@@ -259,6 +277,10 @@ class JobProgressTest implements SlowWorkers.Behavior {
                 .isEqualTo("backup-00000");
         assertThat(loggedRecords).isEmpty();
         assertThat(loggedClockMs).isZero();
+    }
+
+    private String readVerifyJobId() {
+        return simulation.readStatus().getBackupSchedule().getVerifyJob();
     }
 
     private void moveShardLeader(int shard) {

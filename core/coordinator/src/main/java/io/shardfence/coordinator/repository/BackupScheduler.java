@@ -27,7 +27,7 @@ public final class BackupScheduler {
     private static final long DEFECT_RETRY_DELAY_US = 1_800_000_000;
 
     private static final int MAX_IMMEDIATE_REPLACEMENT_COUNT = 2;
-    /** A verification or a prune begins no sooner than this many times the duration of the previous one after that began. */
+    /** Verifications run for at most this share of the time, and so do prunes. */
     private static final int CHECK_DUTY_DIVISOR = 10;
 
     private final LeaderContext context;
@@ -134,12 +134,12 @@ public final class BackupScheduler {
                 && verify.hasResult()
                 && !record.getNeedsFullBackup()
                 && prune.getBeginTimeUs() < verify.getEndTimeUs()
-                && mayRepeat(prune)) {
+                && mayRepeat(prune, record.getPruneRunMs())) {
             beginJob(
                     record,
                     BeginRepositoryJobCommand.newBuilder()
                             .setPrune(record.getSchedule().getRetention()));
-        } else if (record.getPublishTimeUs() > verify.getBeginTimeUs() && mayRepeat(verify)) {
+        } else if (record.getPublishTimeUs() > verify.getBeginTimeUs() && mayRepeat(verify, record.getVerifyRunMs())) {
             beginJob(
                     record,
                     BeginRepositoryJobCommand.newBuilder()
@@ -147,9 +147,11 @@ public final class BackupScheduler {
         }
     }
 
-    private boolean mayRepeat(Job ended) {
-        return context.getNowUs()
-                >= ended.getBeginTimeUs() + CHECK_DUTY_DIVISOR * (ended.getEndTimeUs() - ended.getBeginTimeUs());
+    /** The job's own clock leaves out an outage, which would otherwise count ninefold. Below version 9 that clock is not logged. */
+    private boolean mayRepeat(Job ended, long runMs) {
+        long durationUs = ended.getEndTimeUs() - ended.getBeginTimeUs();
+        long runUs = context.state().schedule.isVersion9() ? Math.min(durationUs, 1_000 * runMs) : durationUs;
+        return context.getNowUs() >= ended.getEndTimeUs() + (CHECK_DUTY_DIVISOR - 1) * runUs;
     }
 
     private void beginJob(BackupScheduleState record, BeginRepositoryJobCommand.Builder job) {

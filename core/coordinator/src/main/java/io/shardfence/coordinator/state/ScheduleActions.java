@@ -104,6 +104,11 @@ public final class ScheduleActions {
 
     void onJobEnded(Job job, RepositoryJobRecord jobRecord) {
         BackupScheduleState.Builder updated = record.toBuilder();
+        if (isVersion9() && job.getId().equals(record.getVerifyJob())) {
+            updated.setVerifyRunMs(jobRecord.getDriverState().getClockMs());
+        } else if (isVersion9() && job.getId().equals(record.getPruneJob())) {
+            updated.setPruneRunMs(jobRecord.getDriverState().getClockMs());
+        }
         if (hasFoundDamage(job, jobRecord)) {
             // An increment on a damaged layer cannot be restored either.
             updated.setNeedsFullBackup(true);
