@@ -78,5 +78,7 @@ Of the first 120 seeds with a long job, 12 failed. They showed three faults that
 - One lost poll failed a probe, and so the job if that happened on all servers. That haste had been a remedy for short leaderships, and a server now gets a second call.
 - Replica moves took two replicas of a queued shard away, and its cut with them. See [aging-1](../bugs/aging-1.md).
 
+Of 200 further seeds, 48305 failed, and the scenario was wrong: a stalled upload reported one byte when it began, so each one that lost calls passed to another replica counted as an advance. It now reports none.
+
 One existing test depended on the bug. `pruneReadsOnEveryServerAndDeletesNothingBeforeTheLastShare` counted the servers that received a share, after a filter that dropped all messages to one of them.
 It reached four only because the next leader moved finished shares back to that server. It now counts the first server to which each share was sent.

@@ -71,7 +71,7 @@ public record SlowWorkers(Scheduler scheduler, BackupWorkers workers, Behavior b
             return;
         }
         reporter.accept(WorkProgress.newBuilder()
-                .setByteCount(work.advances() ? 1 + elapsedMs : 1)
+                .setByteCount(work.advances() ? 1 + elapsedMs : 0)
                 .build());
         long delayMs = Math.min(PROGRESS_INTERVAL_MS, work.durationMs() - elapsedMs);
         scheduler.schedule(delayMs, () -> reportProgress(work, elapsedMs + delayMs, end, reporter));
