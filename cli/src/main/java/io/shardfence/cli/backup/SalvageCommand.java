@@ -220,7 +220,7 @@ public final class SalvageCommand extends ClusterCommand {
                 .add("wrote " + Text.escapeUnprintable(output.toString()) + ": shard " + shard + ", "
                         + salvage.getRowCount() + " rows, map version " + mapVersion);
         formatRanges(salvage.getLostRanges())
-                .forEach(range -> text.add("lost: no replica can read the positions " + range));
+                .forEach(range -> text.add("lost: no replica can read all rows of the positions " + range));
         formatRanges(salvage.getOlderRanges())
                 .forEach(range -> text.add(
                         "older: the positions " + range + " are from a replica that may lack their last writes"));

@@ -31,7 +31,7 @@ final class LostNodesText {
     static String describeIncompleteRanges(List<String> ranges) {
         return ranges.isEmpty()
                 ? ""
-                : "These ranges were moving, and HAVE LOST some or all of their rows. First import their files `moved-FIRST-LAST-*` from the servers' saved-rows/, if any, and then their rows from a backup, with `export --range`. If the donor's disk is older than that backup, import only the backup:\n  "
+                : "These ranges were moving, and HAVE LOST some or all of their rows. First import their files `moved-FIRST-LAST-*` from the servers' saved-rows/, if any, and then their rows from a backup, with `export --range`. If the donor's disk is older than that backup, import only the backup. Until you then run `repair accept-loss`, requests for their missing rows fail, and so do backups:\n  "
                         + String.join("\n  ", ranges) + "\n";
     }
 

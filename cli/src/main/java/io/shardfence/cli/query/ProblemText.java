@@ -37,6 +37,7 @@ final class ProblemText {
         return switch (severity) {
             case SEVERITY_UNAVAILABLE -> "is unavailable";
             case SEVERITY_NO_SPARE -> "has no spare replica";
+            case SEVERITY_REFUSES_ROWS -> "is partly unavailable";
             default -> "is degraded";
         };
     }

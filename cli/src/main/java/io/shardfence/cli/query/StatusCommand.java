@@ -21,6 +21,7 @@ import io.shardfence.protocol.wire.Hold;
 import io.shardfence.protocol.wire.NodeReply;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.Severity;
 import io.shardfence.protocol.wire.StatusReply;
 import io.shardfence.protocol.wire.WaitingGroup;
 import java.time.Duration;
@@ -100,6 +101,11 @@ public final class StatusCommand extends ClusterCommand {
         }
         if (status.getProblemCount() == 0) {
             return "every replica is usable";
+        }
+        if (status.getUnavailableShardCount() == 0
+                && status.getProblemsList().stream()
+                        .anyMatch(problem -> problem.getSeverity() == Severity.SEVERITY_REFUSES_ROWS)) {
+            return "partly unavailable: requests for some rows fail" + problems;
         }
         String summary = status.getUnavailableShardCount() > 0
                 ? "unavailable: " + status.getUnavailableShardCount() + " of " + status.getShardCount()

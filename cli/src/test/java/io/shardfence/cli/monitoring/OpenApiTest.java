@@ -53,6 +53,7 @@ class OpenApiTest {
         sendPost(200, "/v1/audit", "{'id':'export','name':'export','source':'cluster'}");
         sendPost(200, "/v1/scrub", "{'id':'scrub'}");
         sendPost(409, "/v1/repair/approve", "{'id':'approve'}");
+        sendPost(200, "/v1/repair/accept-loss", "{'id':'accept','ranges':['0%..1%']}");
         sendPost(200, "/v1/upgrade/finalize", "{'id':'finalize'}");
         sendPost(200, "/v1/backups/{backup}/record", "{'id':'backup','event':'finish'}");
         for (String path :

@@ -35,6 +35,7 @@ public final class AdminRoutes {
             createRoute("POST", "/v1/recover/resume-history", "command.resume_history", "id"),
             createRoute("POST", "/v1/backups/{backup}/record", "command.record_backup", "id", "event"),
             createRoute("POST", "/v1/repair/approve", "command.approve_repair", "id"),
+            createRoute("POST", "/v1/repair/accept-loss", "command.accept_loss", "id"),
             createRoute("POST", "/v1/scrub", "command.start_scrub", "id"),
             createRoute("POST", "/v1/upgrade/finalize", "command.finalize_upgrade", "id"),
             createRoute("POST", "/v1/users", "command.add_user", "id", "name", "role"),

@@ -1,6 +1,7 @@
 package io.shardfence.protocol;
 
 import io.shardfence.protocol.wire.ChunkRange;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 
 /** Divides the positions into {@code chunkCount} ranges whose sizes differ by at most 1. */
@@ -26,6 +27,19 @@ public record ChunkSpace(int chunkCount) {
 
     public long getLastPosition(int chunk) {
         return getFirstPosition(chunk + 1) - 1;
+    }
+
+    /**
+     * Returns the digest of the chunks from {@code start} to {@code end} (exclusive). That of a set of chunks is the sum over its ranges.
+     * The terms of adjacent ranges cancel, so the sum depends only on the set's positions, and a split does not change it.
+     */
+    public long digestRange(int start, int end) {
+        return hashBoundary(end) - hashBoundary(start);
+    }
+
+    private long hashBoundary(int chunk) {
+        // The end of the last chunk wraps to position 0, so it needs another value.
+        return HashCommon.murmurHash3(chunk == chunkCount ? -1 : getFirstPosition(chunk));
     }
 
     /** Returns whether each of {@code coarseChunkCount} chunks consists of whole chunks of this space. */

@@ -80,8 +80,12 @@ public final class Disputes {
         return refusal;
     }
 
-    /** Explains a refusal from {@link #findRefusal}, after the name of the shard. */
+    /** Explains a refusal from {@link #findRefusal}, or INCOMPLETE_RANGE, after the name of the shard. */
     public static String describeRefusal(ResultCode code) {
+        if (code == ResultCode.RESULT_CODE_INCOMPLETE_RANGE) {
+            return "has lost rows of a range, which `shardfence status` names; import them, and then run"
+                    + " `shardfence repair accept-loss`";
+        }
         return "has replicas that differ in these rows, "
                 + (code == ResultCode.RESULT_CODE_REPLICAS_DIFFER
                         ? "and nothing shows which is right"

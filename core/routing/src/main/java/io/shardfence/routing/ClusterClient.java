@@ -296,6 +296,11 @@ public final class ClusterClient implements Endpoint {
                 callback);
     }
 
+    /** Lets all later writes apply in ranges that have lost rows too. See {@code Operation.is_import}. */
+    public void markAsImporter() {
+        operations.isImporting = true;
+    }
+
     /** Records in {@code entries} the entry behind each later result. */
     public void observeEntries(ObservedEntries entries) {
         observedEntries = entries;

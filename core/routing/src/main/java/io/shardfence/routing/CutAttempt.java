@@ -123,7 +123,8 @@ final class CutAttempt {
 
     private void recordResult(int shard, QueryResult result) {
         BackupReply reply = result.reply().getBackup();
-        if (result.reply().getCode() == ResultCode.RESULT_CODE_RESTORE_FENCE) {
+        if (result.reply().getCode() == ResultCode.RESULT_CODE_RESTORE_FENCE
+                || result.reply().getCode() == ResultCode.RESULT_CODE_INCOMPLETE_RANGE) {
             outcome = Outcomes.createRejected(result.reason());
         } else if (!result.isOk()) {
             outcome = Outcomes.createRetryable(result.reason());

@@ -78,6 +78,8 @@ final class DataOperations implements RefusalHandler.Operations {
     private boolean sweepScheduled;
     boolean reportsAppliedEntries;
 
+    boolean isImporting;
+
     DataOperations(Environment env, RouteTable routes, LeaderCache leaders, PeerHealth health, long restoreToken) {
         this.env = env;
         this.routes = routes;
@@ -370,6 +372,7 @@ final class DataOperations implements RefusalHandler.Operations {
                 .setSession(session)
                 .setRestoreToken(restoreToken)
                 .setReportsAppliedEntry(reportsAppliedEntries)
+                .setIsImport(operation.isImport)
                 .setSequence(operation.sequence)
                 .setSequenceFloor(pending.firstLongKey())
                 .setAttempt(operation.attempt)
@@ -384,6 +387,11 @@ final class DataOperations implements RefusalHandler.Operations {
             attempt.setMaxWaitMs((int) Math.max(1, maxWaitMs));
         }
         proofs.addAttempt(node, operation, attempt);
+    }
+
+    @Override
+    public boolean isImporting() {
+        return isImporting;
     }
 
     private void onResult(int peer, PendingOperation operation, Result result, long nowMs) {

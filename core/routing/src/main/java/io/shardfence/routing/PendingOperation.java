@@ -41,6 +41,9 @@ final class PendingOperation {
     /** For a GET or a transaction; 0 means no limit. */
     int maxValueBytes;
 
+    /** See {@code Operation.is_import}. */
+    boolean isImport;
+
     boolean cancelled;
     /** Read before each attempt and confirmation, so that another thread can cancel without a task on the event loop. */
     BooleanSupplier isCancelledByCaller = NEVER_CANCELLED;

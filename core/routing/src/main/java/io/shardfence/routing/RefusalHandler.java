@@ -39,6 +39,9 @@ final class RefusalHandler {
         void finishOperation(PendingOperation operation, DataResult result);
 
         boolean isPending(long sequence);
+
+        /** Returns whether the session's writes belong to an import. */
+        boolean isImporting();
     }
 
     RefusalHandler(Environment env, RouteTable routes, LeaderCache leaders, long restoreToken, Operations operations) {
@@ -75,6 +78,15 @@ final class RefusalHandler {
             case RESULT_CODE_COMPARING_REPLICAS ->
                 operations.retryOperation(
                         operation, Disputes.describeRefusal(result.getCode()), OVERLOAD_BACKOFF_MS, nowMs);
+            case RESULT_CODE_INCOMPLETE_RANGE -> {
+                // An earlier release refuses the field, so only a shard that has sent this code gets it.
+                if (operation.isWrite() && operations.isImporting() && !operation.isImport) {
+                    operation.isImport = true;
+                    operations.retryOperation(operation, Disputes.describeRefusal(result.getCode()), 0, nowMs);
+                } else {
+                    operations.failOperation(operation, Status.UNAVAILABLE, Disputes.describeRefusal(result.getCode()));
+                }
+            }
             case RESULT_CODE_REPLICAS_DIFFER ->
                 operations.failOperation(operation, Status.UNAVAILABLE, Disputes.describeRefusal(result.getCode()));
             case RESULT_CODE_STALE_EPOCH -> onStaleEpoch(operation, nowMs);

@@ -142,6 +142,8 @@ final class ShardQueries {
                     }
                 }
                 case RESULT_CODE_RESTORE_FENCE -> failCall(reply.getCode(), Restores.describeRefusal(restoreToken));
+                case RESULT_CODE_INCOMPLETE_RANGE ->
+                    failCall(reply.getCode(), Disputes.describeRefusal(reply.getCode()));
                 case RESULT_CODE_REPLICAS_DIFFER ->
                     failCall(ResultCode.RESULT_CODE_UNAVAILABLE, Disputes.describeRefusal(reply.getCode()));
                 case RESULT_CODE_INVALID -> onInvalid(peer, reply.getRefusal());

@@ -38,6 +38,6 @@ public interface SnapshotSink {
 
     void onComplete();
 
-    /** The status is {@code rejected} without an acknowledged stop, {@code invalid} or {@code retryable}. */
+    /** The status is {@code rejected} without an acknowledged stop or if the shard has lost rows, {@code invalid} or {@code retryable}. */
     void onFailure(Outcome outcome);
 }

@@ -12,6 +12,7 @@ import io.shardfence.protocol.wire.Hold;
 import io.shardfence.protocol.wire.OpenSnapshot;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.ReadSnapshot;
+import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.ShardQuery;
 import io.shardfence.protocol.wire.ShardQueryReply;
 import io.shardfence.protocol.wire.StatusReply;
@@ -205,6 +206,8 @@ final class SnapshotStream {
         return result -> {
             if (result.isOk()) {
                 callback.accept(result);
+            } else if (result.reply().getCode() == ResultCode.RESULT_CODE_INCOMPLETE_RANGE) {
+                failStream(OutcomeStatus.OUTCOME_STATUS_REJECTED, result.reason());
             } else {
                 failStream(OutcomeStatus.OUTCOME_STATUS_RETRYABLE, result.reason());
             }

@@ -6,12 +6,15 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.shardfence.client.DataResult;
 import io.shardfence.fakes.Commands;
+import io.shardfence.fakes.FakeDisk;
 import io.shardfence.fakes.FakeProcess;
 import io.shardfence.protocol.Positions;
+import io.shardfence.protocol.wire.AcceptLossCommand;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.ClusterHealthQuery;
+import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.LostGroup;
 import io.shardfence.protocol.wire.LostNodesReply;
 import io.shardfence.protocol.wire.LostNodesRequest;
@@ -35,7 +38,7 @@ import java.util.stream.IntStream;
 
 /** The operator's steps around {@code recover --lost-nodes}, and rows whose loss can be counted. */
 final class LostNodesScript {
-    private static final int KEY_COUNT = 48;
+    static final int KEY_COUNT = 48;
     private static final long TIMEOUT_MS = 30_000;
 
     final Simulation simulation;
@@ -93,7 +96,7 @@ final class LostNodesScript {
                         });
     }
 
-    /** Reads every key, which must succeed, and returns how many are older than their last acknowledged write. */
+    /** Reads every key, which must succeed unless its range has lost rows, and returns how many are older than their last acknowledged write. */
     int countLostWrites() {
         SimulatedClient reader = cluster.startClient();
         int lostCount = 0;
@@ -130,10 +133,32 @@ final class LostNodesScript {
     private DataResult readKey(SimulatedClient reader, ByteString key) {
         DataResult result = simulation.awaitResult(callback ->
                 reader.client().execute(OperationKind.OPERATION_KIND_GET, key, ByteString.EMPTY, TIMEOUT_MS, callback));
-        assertThat(result.isFailure())
+        assertThat(result.isFailure() && !isRefusedAsIncomplete(result))
                 .as("the read of %s: %s", key.toStringUtf8(), result)
                 .isFalse();
         return result;
+    }
+
+    static boolean isRefusedAsIncomplete(DataResult result) {
+        return result.status() == DataResult.Status.UNAVAILABLE
+                && result.toString().contains("has lost rows");
+    }
+
+    /** Returns how many keys are answered as absent, although each was written. */
+    long countKeysNotFound() {
+        SimulatedClient reader = cluster.startClient();
+        return IntStream.range(0, KEY_COUNT)
+                .filter(key -> readKey(reader, createKey(key)).status() == DataResult.Status.NO_MATCH)
+                .count();
+    }
+
+    Outcome acceptLoss(String id, List<String> ranges) {
+        return runRequest(AdminRequest.newBuilder()
+                        .setCommand(Command.newBuilder()
+                                .setId(id)
+                                .setAcceptLoss(AcceptLossCommand.newBuilder().addAllRanges(ranges))))
+                .getCommand()
+                .getOutcome();
     }
 
     /** As the command does, it keeps the groups of the dry run. */
@@ -200,6 +225,18 @@ final class LostNodesScript {
         simulation.getScheduler().runFor(3_000);
     }
 
+    List<FakeDisk> copyServerDisks() {
+        return listServers().stream().map(node -> node.getDisk().copy()).toList();
+    }
+
+    void startServersOnDisks(List<FakeDisk> disks) {
+        List<SimulatedNode> servers = listServers();
+        NodeFaults.powerOff(servers);
+        IntStream.range(0, servers.size()).forEach(index -> servers.get(index).replaceDisk(disks.get(index)));
+        restartNodes(servers);
+        simulation.getScheduler().runFor(15_000);
+    }
+
     void replaceNode(SimulatedNode node) {
         addNode(
                 node.getInfo().getRole(),
@@ -251,7 +288,7 @@ final class LostNodesScript {
         return (LostNodesReply) result;
     }
 
-    private static ByteString createKey(int key) {
+    static ByteString createKey(int key) {
         return ByteString.copyFromUtf8("key-" + key);
     }
 }

@@ -10,6 +10,7 @@ import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.DataLoss;
 import io.shardfence.protocol.wire.LostGroup;
 import io.shardfence.protocol.wire.LostNodesReply;
+import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.RecoverCoordinatorsRequest;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.SimulatedNode;
@@ -115,7 +116,13 @@ class LostNodesSeedsTest {
                     .anyMatch(group ->
                             group.getGroup().startsWith("shard") && !HARMLESS_VERDICTS.contains(group.getDataLoss()));
         }
+        assertThat(script.countKeysNotFound()).isZero();
         script.writeAllKeys();
+        if (!incompleteRanges.isEmpty()) {
+            assertThat(script.acceptLoss("accept", reply.getIncompleteRangesList())
+                            .getStatus())
+                    .isEqualTo(OutcomeStatus.OUTCOME_STATUS_OK);
+        }
         lostNodes.forEach(script::replaceNode);
         script.waitUntilHealthy();
         assertThat(script.countLostWrites()).isZero();

@@ -8,6 +8,9 @@ import io.shardfence.checker.OperationType;
 import io.shardfence.client.DataResult;
 import io.shardfence.fakes.FakeDisk;
 import io.shardfence.protocol.env.KeyRange;
+import io.shardfence.protocol.wire.AdminReply;
+import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.ClusterHealthQuery;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.Row;
@@ -15,6 +18,7 @@ import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.SalvageRows;
 import io.shardfence.protocol.wire.ScrubProgress;
 import io.shardfence.protocol.wire.ScrubStatus;
+import io.shardfence.protocol.wire.Severity;
 import io.shardfence.protocol.wire.StartScrubCommand;
 import io.shardfence.raft.RaftLimits;
 import io.shardfence.raft.RaftOptions;
@@ -191,6 +195,20 @@ class ScrubTest extends ReplicaScenario {
         assertThat(conflict.getConflictingShardCount()).isEqualTo(1);
         assertThat(conflict.getProblemsList()).singleElement().asString().contains("shard 0", "without a majority");
         assertThat(getServers().stream().map(ScrubTest::readRows)).containsExactlyElementsOf(rows);
+        assertThat(simulation.readStatus().getProblemsList())
+                .anyMatch(problem -> problem.getSeverity() == Severity.SEVERITY_REFUSES_ROWS);
+        AdminReply health = simulation.awaitResult(callback -> simulation
+                .getCluster()
+                .startClient()
+                .client()
+                .sendAdminRequest(
+                        AdminRequest.newBuilder()
+                                .setClusterHealth(ClusterHealthQuery.getDefaultInstance())
+                                .build(),
+                        30_000,
+                        callback));
+        assertThat(health.getClusterHealth().getOk()).isFalse();
+        assertThat(health.getClusterHealth().getSummary()).contains("1 refuse some of their rows");
 
         // Copies of the leader's replica do not show that it was the right one.
         followers.forEach(this::emptyDisk);

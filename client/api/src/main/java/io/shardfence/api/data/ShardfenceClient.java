@@ -332,6 +332,11 @@ public final class ShardfenceClient implements AutoCloseable {
         return submitQuery(callback -> client.listChunks(shard, timeoutMs, callback));
     }
 
+    /** For {@code import}. Lets all later writes apply in ranges that have lost rows too, where a key may exist although it has no row. */
+    public void markAsImporter() {
+        runtime.execute(client::markAsImporter);
+    }
+
     /** For long commands. Makes the client record the log entry behind the result of each later request. */
     public void observeEntries() {
         runtime.execute(() -> client.observeEntries(observedEntries));

@@ -16,7 +16,10 @@ import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.stream.Stream;
 
-/** What the parts of the leader of one term share. {@code laggingShards} have long left a list unacknowledged. */
+/**
+ * What the parts of the leader of one term share. {@code laggingShards} have long left a list unacknowledged. The last report of each of
+ * {@code contradictingShards} had other chunks than the map assigned to it then.
+ */
 public record LeaderContext(
         Environment env,
         CoordinatorRules rules,
@@ -29,6 +32,7 @@ public record LeaderContext(
         ClusterClock clock,
         DriverRecords timers,
         IntSet laggingShards,
+        IntSet contradictingShards,
         StopPriority stopPriority) {
     /** Fewer shards are all visited within about a millisecond. */
     private static final int MAX_UNDEFERRED_SHARD_COUNT = 256;
@@ -51,6 +55,7 @@ public record LeaderContext(
                 liveness,
                 new ClusterClock(env.scheduler(), rules, replica, state::getTimeUs),
                 new DriverRecords(env.scheduler(), state.getLeaderTimers()),
+                new IntRBTreeSet(),
                 new IntRBTreeSet(),
                 new StopPriority(env.scheduler()));
     }

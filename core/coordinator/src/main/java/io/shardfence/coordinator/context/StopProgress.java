@@ -11,7 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * Decides whether a hold makes snapshots safe. A stop waits, in this order, for its drain, for the witness shards, for the cleanup if
+ * Decides whether a hold makes snapshots safe. A stop waits, in this order, for its drain, for the witness shards, for shards that contradict the map, for the cleanup if
  * it has asked for that, and for the volume markers. The stop's reply passes through the same conditions, and {@code status}, the
  * metrics and the page show only what {@link #describeHold} returns.
  */
@@ -72,6 +72,10 @@ public final class StopProgress {
             return Optional.of("still draining the committed moves of shards " + listDrainingShards(hold));
         } else if (!context.getWitnesses().isWitnessed(hold.getSinceUs())) {
             return Optional.of(context.getWitnesses().explainWait(hold.getSinceUs()));
+        }
+        Optional<String> ownershipWait = new ShardRanges(context).findOwnershipWait();
+        if (ownershipWait.isPresent()) {
+            return ownershipWait;
         } else if (awaitsCleanup(hold)) {
             return Optional.of("waiting for shards to acknowledge their lists, or to pause their replica moves");
         }
@@ -90,7 +94,11 @@ public final class StopProgress {
         boolean isFinished = context.state().holds.isFinished(hold.getStopId()) && !isRolledBack;
         Hold.Builder described = hold.toBuilder()
                 .setAgeUs(getAgeUs(hold))
-                .setAcknowledged(isFinished || (hold.getAcknowledged() && isWitnessed && !awaitsMarkers(hold)))
+                .setAcknowledged(isFinished
+                        || (hold.getAcknowledged()
+                                && isWitnessed
+                                && !awaitsMarkers(hold)
+                                && new ShardRanges(context).findOwnershipWait().isEmpty()))
                 .setAwaitsWitnesses(hold.getAcknowledged() && !isWitnessed && !isRolledBack);
         if (isRolledBack) {
             described.setUnsafeReason("the coordinators have lost entries, which may include its release");

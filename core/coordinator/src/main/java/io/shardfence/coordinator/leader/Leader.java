@@ -192,6 +192,7 @@ public final class Leader implements StateListener {
         proposer.submitAction(CoordinatorAction.newBuilder().setBeginTerm(begin));
         proposer.flushActions();
         moves.inheritCopies();
+        directives.inheritContradictions();
 
         loads.onTick();
         jobs.onTick();

@@ -135,6 +135,14 @@ public final class DirectiveSender {
         IntStream.range(0, context.state().getTopology().getShardsCount()).forEach(this::markChanged);
     }
 
+    /** A new leader's reports may be outdated. But a shard that waits for a correction may do so for long, and no stop must pass it. */
+    public void inheritContradictions() {
+        IntStream.range(0, context.state().getTopology().getShardsCount())
+                .mapToObj(context.reports()::getReport)
+                .filter(report -> report.getOwnershipDoubtId() != 0)
+                .forEach(this::compareOwnership);
+    }
+
     /** Gives their first list to the shards that have none of this term. */
     public void markNewShards() {
         IntStream.range(0, context.state().getTopology().getShardsCount())
@@ -167,6 +175,14 @@ public final class DirectiveSender {
             channel.progressMs = context.getNowMs();
             context.laggingShards().remove(shard);
         }
+        compareOwnership(report);
+        if (Directives.needsLossAcceptance(context, shard)
+                && !channel.message
+                        .getDirective()
+                        .getLossAcceptance()
+                        .equals(context.state().lossAcceptances.getLatest())) {
+            markChanged(shard);
+        }
         if (channel.acknowledgedSequence < channel.sequence) {
             if (!Decisions.includes(channel.message.getDirective().getDecisionsList(), report.getDecision())
                     && context.state().decisions.contains(report.getDecision())) {
@@ -178,6 +194,24 @@ public final class DirectiveSender {
             }
         } else if (unacknowledgedShards.remove(shard)) {
             roundTripMs += (Math.min(context.getNowMs() - channel.builtMs, MAX_RESEND_DELAY_MS) - roundTripMs) / 16;
+        }
+    }
+
+    /**
+     * A move closes only after both of its shards have reported its commit. So a shard without an unclosed commit owns the chunks of the map,
+     * unless it has lost entries. Its next list makes it check its ownership.
+     */
+    private void compareOwnership(ShardReport report) {
+        int shard = report.getShard();
+        Channel channel = getChannel(shard);
+        if (!report.hasOwnershipDigest()
+                || report.getOwnershipDigest() == context.state().map.getDigest(shard)
+                || channel.copies.stream().anyMatch(tracked -> tracked.copy.isCommitted())
+                || context.state().recovery.isUnfinished()
+                || !context.state().decisions.contains(report.getDecision())) {
+            context.contradictingShards().remove(shard);
+        } else if (context.contradictingShards().add(shard)) {
+            markChanged(shard);
         }
     }
 

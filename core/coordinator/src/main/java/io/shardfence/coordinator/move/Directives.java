@@ -5,6 +5,8 @@ import io.shardfence.coordinator.state.ChunkMap;
 import io.shardfence.coordinator.state.Copy;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.Restores;
+import io.shardfence.protocol.Topologies;
+import io.shardfence.protocol.env.VersionRange;
 import io.shardfence.protocol.wire.CopyDirective;
 import io.shardfence.protocol.wire.Directive;
 import io.shardfence.protocol.wire.MovePhase;
@@ -55,6 +57,12 @@ final class Directives {
             directive.getRestoreBuilder().setVersion(restore.getVersion()).setState(restore.getState());
         }
         context.state().loads.findDirective().ifPresent(directive::setLoad);
+        if (Topologies.getClusterVersion(topology) >= VersionRange.VERSION_9) {
+            directive.setOwnershipDigest(context.state().map.getDigest(shard));
+        }
+        if (needsLossAcceptance(context, shard)) {
+            directive.setLossAcceptance(context.state().lossAcceptances.getLatest());
+        }
         long doubtId = context.reports().getReport(shard).getOwnershipDoubtId();
         // A receipt that the shard may have lost must first end in an abort or a commit.
         if (doubtId != 0 && copies.stream().noneMatch(tracked -> tracked.hasUndecidedReceipt(shard))) {
@@ -63,6 +71,11 @@ final class Directives {
         }
         copies.forEach(tracked -> directive.addCopies(createCopyDirective(tracked, shard, doubtId != 0)));
         return directive.build();
+    }
+
+    static boolean needsLossAcceptance(LeaderContext context, int shard) {
+        return context.state().lossAcceptances.getLatest().getTimeUs() != 0
+                && context.reports().getReport(shard).getIncompletePositionsCount() > 0;
     }
 
     private static OwnershipCorrection.Builder createCorrection(ChunkMap map, int shard, long doubtId) {

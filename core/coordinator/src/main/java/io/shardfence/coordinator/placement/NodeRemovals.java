@@ -2,6 +2,7 @@ package io.shardfence.coordinator.placement;
 
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.context.ServerStates;
+import io.shardfence.coordinator.context.ShardRanges;
 import io.shardfence.coordinator.job.CapacityCheck;
 import io.shardfence.coordinator.move.ProgressMeter;
 import io.shardfence.coordinator.move.ShardLoads;
@@ -109,6 +110,11 @@ public final class NodeRemovals {
                 context, shards.stream().map(ShardInfo::getId).toList());
         if (silentShard.isPresent()) {
             return silentShard;
+        }
+        for (ShardInfo shard : shards) {
+            if (Topologies.isChangingReplicas(shard) && new ShardRanges(context).hasBlockingDispute(shard.getId())) {
+                return Optional.of("shard " + shard.getId() + ", whose replicas differ; see `scrub status`");
+            }
         }
         if (shards.stream().anyMatch(Topologies::isChangingReplicas)) {
             return RebuildText.describeFirstRebuild(context, shards.stream());

@@ -21,12 +21,23 @@ final class GroupCondition {
     private final List<MemberHealth> members;
     private final List<Integer> commitWitnesses;
     private final @Nullable String outage;
+    private final @Nullable String refusal;
     private final int voterCount;
     private final boolean hasUnusableMember;
     private final int spareCount;
 
-    /** {@code outage} is why the group serves nothing, or null. */
     GroupCondition(int group, List<MemberHealth> members, List<Integer> commitWitnesses, @Nullable String outage) {
+        this(group, members, commitWitnesses, outage, null);
+    }
+
+    /** {@code outage} is why the group serves nothing, and {@code refusal} why it does not serve some of its rows. */
+    GroupCondition(
+            int group,
+            List<MemberHealth> members,
+            List<Integer> commitWitnesses,
+            @Nullable String outage,
+            @Nullable String refusal) {
+        this.refusal = refusal;
         this.group = group;
         this.members = members;
         this.commitWitnesses = commitWitnesses;
@@ -50,6 +61,10 @@ final class GroupCondition {
 
     boolean isServing() {
         return outage == null;
+    }
+
+    boolean refusesRows() {
+        return refusal != null;
     }
 
     boolean isAvailable() {
@@ -153,6 +168,8 @@ final class GroupCondition {
         List<String> reasons = new ArrayList<>();
         if (!isAvailable()) {
             reasons.add(isServing() ? "too few replicas can acknowledge a write" : outage);
+        } else if (refusal != null) {
+            reasons.add(refusal);
         } else if (!hasUnusableMember() && !hasCutLink() && !hasUncomparedVoter()) {
             reasons.add(members.size() == 1 ? "it has only 1 replica" : "it has only " + members.size() + " replicas");
         }
@@ -168,7 +185,9 @@ final class GroupCondition {
                         reasons.add(nodeNames.apply(member.getNode()) + " does not hear " + nodeNames.apply(other))));
         Severity severity = !isAvailable()
                 ? Severity.SEVERITY_UNAVAILABLE
-                : getSpareCount() == 0 ? Severity.SEVERITY_NO_SPARE : Severity.SEVERITY_DEGRADED;
+                : refusesRows()
+                        ? Severity.SEVERITY_REFUSES_ROWS
+                        : getSpareCount() == 0 ? Severity.SEVERITY_NO_SPARE : Severity.SEVERITY_DEGRADED;
         return GroupProblem.newBuilder()
                 .setGroup(Groups.formatName(group))
                 .setSeverity(severity)

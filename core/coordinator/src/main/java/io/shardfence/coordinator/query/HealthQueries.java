@@ -3,6 +3,7 @@ package io.shardfence.coordinator.query;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.context.PendingCuts;
 import io.shardfence.coordinator.context.QueryTask;
+import io.shardfence.coordinator.context.ShardRanges;
 import io.shardfence.coordinator.monitor.HealthProber;
 import io.shardfence.coordinator.placement.PlacementWarnings;
 import io.shardfence.coordinator.state.ClusterState;
@@ -86,10 +87,14 @@ public record HealthQueries(LeaderContext context, HealthProber prober) {
     /** Describes the first of {@code groups}, the most severe first. */
     List<GroupProblem> describeProblems(List<GroupCondition> groups) {
         return groups.stream()
-                .sorted(Comparator.comparingInt(group -> Integer.signum(group.getSpareCount())))
+                .sorted(Comparator.comparingInt(HealthQueries::rankSeverity))
                 .limit(MAX_LISTED_PROBLEM_COUNT)
                 .map(group -> group.describeProblem(context.liveness()::getNodeName))
                 .toList();
+    }
+
+    private static int rankSeverity(GroupCondition group) {
+        return !group.isAvailable() ? -2 : group.refusesRows() ? -1 : Integer.signum(group.getSpareCount());
     }
 
     public QueryTask createCheckTask(AdminRequest request, Map<Integer, GroupHealth> probed) {
@@ -153,7 +158,7 @@ public record HealthQueries(LeaderContext context, HealthProber prober) {
 
     private CheckReply.Builder checkSpareReplicas(List<GroupCondition> groups) {
         List<GroupCondition> failing = groups.stream()
-                .filter(group -> group.getSpareCount() < getRequiredSpareCount(group))
+                .filter(group -> group.getSpareCount() < getRequiredSpareCount(group) || group.refusesRows())
                 .toList();
         CheckReply.Builder reply = createReply(failing);
         if (context.state().isRolledBack()) {
@@ -164,6 +169,9 @@ public record HealthQueries(LeaderContext context, HealthProber prober) {
         }
         long unavailableCount =
                 failing.stream().filter(group -> !group.isAvailable()).count();
+        long refusingCount = failing.stream()
+                .filter(group -> group.isAvailable() && group.refusesRows())
+                .count();
         return reply.setSummary(
                 failing.isEmpty()
                         ? "every shard serves and has a usable spare replica"
@@ -172,12 +180,17 @@ public record HealthQueries(LeaderContext context, HealthProber prober) {
                                                 .map(warning -> ", but " + warning)
                                                 .findFirst()
                                                 .orElse("")
-                        : "of " + groups.size() + " groups, " + unavailableCount + " cannot acknowledge a write and "
-                                + (failing.size() - unavailableCount) + " have no spare replica");
+                        : "of " + groups.size() + " groups, " + unavailableCount + " cannot acknowledge a write"
+                                + (refusingCount > 0 ? ", " + refusingCount + " refuse some of their rows" : "")
+                                + " and "
+                                + (failing.size() - unavailableCount - refusingCount) + " have no spare replica");
     }
 
     /** A member that a replica move adds or has removed impairs nothing while the other members leave a spare replica. */
     boolean isImpaired(GroupCondition group) {
+        if (group.refusesRows()) {
+            return true;
+        }
         if (group.getGroup() == Groups.COORDINATOR || group.getSpareCount() < 1) {
             return !group.isAvailable()
                     || group.hasUnusableMember()
@@ -332,11 +345,15 @@ public record HealthQueries(LeaderContext context, HealthProber prober) {
                 responsiveCount += isResponsive ? 1 : 0;
             }
         }
+        ShardRanges ranges = new ShardRanges(context);
         String outage = null;
         if (responsiveCount < Groups.getQuorumSize(voterCount)) {
             outage = "its leader has no quorum";
         } else if (group != Groups.COORDINATOR && isForming(group)) {
             outage = "it is forming";
+        } else if (group != Groups.COORDINATOR && ranges.contradictsMap(group)) {
+            outage =
+                    "it has lost moves, as after a start on old disks, so its chunks differ from the coordinators' map";
         } else if (group != Groups.COORDINATOR
                 && context.reports().getReport(group).getOwnershipDoubtId() != 0) {
             outage =
@@ -348,7 +365,12 @@ public record HealthQueries(LeaderContext context, HealthProber prober) {
             outage =
                     "its leader is not verified, which after a start of all nodes needs the coordinators and most witness shards";
         }
-        return new GroupCondition(group, health.getMembersList(), health.getCommitWitnessesList(), outage);
+        return new GroupCondition(
+                group,
+                health.getMembersList(),
+                health.getCommitWitnessesList(),
+                outage,
+                group == Groups.COORDINATOR ? null : ranges.findRefusal(group).orElse(null));
     }
 
     /** A shard serves from its first directive on. The fence of a recovery resets its sequence, but not that. */

@@ -2,6 +2,7 @@ package io.shardfence.coordinator.query;
 
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.context.ServerStates;
+import io.shardfence.coordinator.context.ShardRanges;
 import io.shardfence.coordinator.state.Membership;
 import io.shardfence.protocol.Defaults;
 import io.shardfence.protocol.Groups;
@@ -80,6 +81,12 @@ record HealthWarnings(LeaderContext context, List<GroupCondition> groups) {
                 .filter(positions -> !positions.isEmpty())
                 .flatMap(positions -> Positions.formatRanges(positions).stream())
                 .toList();
+        if (!ranges.isEmpty() && new ShardRanges(context).areLossesEnforced()) {
+            return Optional.of(
+                    "a `recover` or an old disk has lost rows of ranges that had moved, so requests for their missing rows"
+                            + " fail, and so do backups. Import them from saved-rows/ or from a backup, and then run:"
+                            + " shardfence repair accept-loss --range " + String.join(" ", ranges));
+        }
         return ranges.isEmpty()
                 ? Optional.empty()
                 : Optional.of(

@@ -223,6 +223,8 @@ final class CutRounds {
             }
             if (code == ResultCode.RESULT_CODE_RESTORE_FENCE) {
                 finishAttempt(Outcomes.createRejected(Restores.UNFINISHED_REASON));
+            } else if (code == ResultCode.RESULT_CODE_INCOMPLETE_RANGE) {
+                finishAttempt(Outcomes.createRejected("shard " + shard + " " + Disputes.describeRefusal(code)));
             } else if (scope.getContext().getNowMs() >= deadlineMs) {
                 failAttempt(shard);
             } else {

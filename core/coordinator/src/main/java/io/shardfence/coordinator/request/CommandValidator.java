@@ -112,6 +112,13 @@ final class CommandValidator {
                                 || !command.getRestoreVolumes().getAcceptDataLoss(),
                         "accept_data_loss needs unmarked");
             case START_SCRUB, APPROVE_REPAIR, FINALIZE_UPGRADE, RESUME_HISTORY -> {}
+            case ACCEPT_LOSS -> {
+                problems.checkCondition(command.getAcceptLoss().getRangesCount() > 0, "ranges is required");
+                command.getAcceptLoss()
+                        .getRangesList()
+                        .forEach(range -> problems.checkSyntax(
+                                PositionRange.parse(range).isPresent(), "ranges", range, PositionRange.SYNTAX));
+            }
             case ADD_SHARDS ->
                 problems.checkRange("count", command.getAddShards().getCount(), 1, Limits.MAX_SHARD_COUNT);
             case BEGIN_RESTORE -> {

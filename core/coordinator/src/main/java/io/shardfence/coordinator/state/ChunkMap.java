@@ -38,6 +38,7 @@ public final class ChunkMap {
         private int pendingSplitCount;
 
         int count;
+        long digest;
         int lastReceivedChunk = -1;
 
         RoaringBitmap getChunks() {
@@ -85,7 +86,10 @@ public final class ChunkMap {
             }
             return true;
         });
-        forEachRun(0, owners.length, (start, end, owner) -> addChunks(owner, start, end));
+        forEachRun(0, owners.length, (start, end, owner) -> {
+            addChunks(owner, start, end);
+            getOwnedChunks(owner).digest += space.digestRange(start, end);
+        });
     }
 
     public ChunkSpace getSpace() {
@@ -106,6 +110,11 @@ public final class ChunkMap {
 
     public int getChunkCount(int shard) {
         return getOwnedChunks(shard).count;
+    }
+
+    /** Returns the sum of {@link ChunkSpace#digestRange} over the chunks of {@code shard}. */
+    public long getDigest(int shard) {
+        return getOwnedChunks(shard).digest;
     }
 
     /** Counts the chunks of {@code shard} from {@code start} to {@code end} (exclusive). */
@@ -228,6 +237,9 @@ public final class ChunkMap {
                 }
                 owners[chunk] = (short) copy.getRecipient();
             }
+            long digest = space.digestRange(copy.getRangeStart(index), copy.getRangeEnd(index));
+            getOwnedChunks(copy.getDonor()).digest -= digest;
+            getOwnedChunks(copy.getRecipient()).digest += digest;
         }
         getOwnedChunks(copy.getRecipient()).lastReceivedChunk = copy.getEndChunk() - 1;
     }

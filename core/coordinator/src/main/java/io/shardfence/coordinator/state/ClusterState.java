@@ -65,6 +65,7 @@ public final class ClusterState implements CoordinatorView {
     public final DiscardedCoordinators discardedCoordinators;
     public final RecoveryActions recovery;
     public final RepairApprovals repairApprovals;
+    public final LossAcceptances lossAcceptances;
     final UserActions users;
     final MoveActions moves;
     final JobActions jobActions;
@@ -118,6 +119,7 @@ public final class ClusterState implements CoordinatorView {
         users = new UserActions(this, context);
         splits = new SplitActions(this, context);
         repairApprovals = new RepairApprovals(this, context, checkpoint);
+        lossAcceptances = new LossAcceptances(context, checkpoint);
         recovery = new RecoveryActions(this, context, checkpoint);
         discardedCoordinators = new DiscardedCoordinators(this, checkpoint);
     }
@@ -195,6 +197,7 @@ public final class ClusterState implements CoordinatorView {
         schedule.saveCheckpoint(checkpoint);
         volumes.saveCheckpoint(checkpoint);
         repairApprovals.saveCheckpoint(checkpoint);
+        lossAcceptances.saveCheckpoint(checkpoint);
         return recovery.getRecord().hasHistory() ? checkpoint.setRecovery(recovery.getRecord()) : checkpoint;
     }
 

@@ -225,6 +225,7 @@ public final class CommandActions {
             case DOMAIN_MAINTENANCE -> state.nodes.setMaintenance(command.getDomainMaintenance());
             case LOST_NODES -> state.nodes.markLost(command.getLostNodes().getNodesList());
             case APPROVE_REPAIR -> state.repairApprovals.approveRepair(action.getSilentServersList());
+            case ACCEPT_LOSS -> state.lossAcceptances.acceptLoss(command.getAcceptLoss());
             case ADD_SHARDS ->
                 state.membership.addShards(
                         command.getAddShards().getCount(), action.getSilentServersList(), action.getSharesCopysets());

@@ -188,11 +188,14 @@ final class Reporter {
                 .setReportNumber(++reportNumber)
                 .setScrub(state.getScrub())
                 .setByteCount(state.getByteCount());
-        if (state.doubtsOwnership()) {
-            return builder.setOwnershipDoubtId(state.getFence().getOwnershipDoubtId());
+        if (state.isInitialized()) {
+            builder.setOwnershipDigest(state.getOwnership().getDigest(state.getSpace()));
         }
         builder.addAllIncompletePositions(
                 state.getIncompletePositions(server.env().scheduler().getWallTimeUs()));
+        if (state.doubtsOwnership()) {
+            return builder.setOwnershipDoubtId(state.getFence().getOwnershipDoubtId());
+        }
         for (Copy copy : state.getCopies().getAll()) {
             CopyReport.Builder line = state.createCopyReport(copy);
             CopySender sender = senders.apply(copy.getId());

@@ -4,6 +4,7 @@ import static io.shardfence.shard.context.QueryReplies.createReply;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Disputes;
+import io.shardfence.protocol.PositionSet;
 import io.shardfence.protocol.RowChecksums;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.AppliedEntry;
@@ -145,6 +146,9 @@ public final class QueryHandler {
             respond.accept(createReply(ResultCode.RESULT_CODE_RESTORE_FENCE));
         } else if (refusal != null) {
             respond.accept(createReply(refusal));
+        } else if (!query.hasScanKeys()
+                && !state.getIncompleteRanges().getRestrictedPositions().isEmpty()) {
+            respond.accept(createReply(ResultCode.RESULT_CODE_INCOMPLETE_RANGE));
         } else {
             read.run();
         }
@@ -282,6 +286,11 @@ public final class QueryHandler {
         }
     }
 
+    /** A null {@code next} lies after the last position. */
+    private static long getLastPositionBefore(@Nullable RowCursor next) {
+        return next == null ? -1 : next.getPosition() - (next.getKey().isEmpty() ? 1 : 0);
+    }
+
     private void scanServedKeys(ScanKeys request, int start, Consumer<ShardQueryReply.Builder> respond) {
         // A frozen chunk may already belong to its recipient, so the scan ends before it.
         int end = request.hasEndKey()
@@ -298,6 +307,7 @@ public final class QueryHandler {
                 : null;
         RowSnapshot snapshot = state.openSnapshot(state.getOwnership().getOwnedExtents(start, end));
         AppliedEntry appliedEntry = state.getAppliedEntry();
+        PositionSet incompletePositions = state.getIncompleteRanges().getRestrictedPositions();
         server.replies().getReadScheduler().beginStoreRead();
         Consumer<ShardQueryReply.Builder> finish = reply -> {
             snapshot.close();
@@ -316,6 +326,10 @@ public final class QueryHandler {
                     request.hasEndKey()
                             ? Disputes.createRange(position, position)
                             : Disputes.createRange(request.getFrom(), next));
+            long lastPosition = request.hasEndKey() ? position : getLastPositionBefore(next);
+            if (incompletePositions.overlapsRange(position, lastPosition)) {
+                refusal = ResultCode.RESULT_CODE_INCOMPLETE_RANGE;
+            }
             finish.accept(
                     refusal == null ? createPageReply(rows, next).setAppliedEntry(appliedEntry) : createReply(refusal));
         };

@@ -3,6 +3,7 @@ package io.shardfence.shard.query;
 import static io.shardfence.shard.context.QueryReplies.createReply;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.protocol.PositionSet;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.Row;
@@ -37,6 +38,9 @@ record SalvageReader(QueryContext server, ShardState state, long appliedIndex, b
         salvage.setFirstPosition(
                         state.getSpace().getFirstPosition(extents.get(0).start()))
                 .setLastPosition(state.getSpace().getLastPosition(extents.get(0).end() - 1));
+        salvage.addAllIncompletePositions(collectIncompletePositions()
+                .retainAll(PositionSet.createRange(salvage.getFirstPosition(), salvage.getLastPosition()))
+                .bounds());
         int maxBytes =
                 Math.max(1, Math.min(request.getMaxBytes(), server.rules().getMaxPageBytes()));
         RowSnapshot snapshot = state.openSnapshot(extents.subList(0, 1));
@@ -51,6 +55,15 @@ record SalvageReader(QueryContext server, ShardState state, long appliedIndex, b
             salvage.setDamaged(rows.isEmpty());
             onPage.accept(new RowPage(rows, rows.isEmpty() ? null : getCursorAfter(rows.get(rows.size() - 1))));
         });
+    }
+
+    /** Includes those that the donors of prepared copies have sent, because a page may consist of staged rows. */
+    private PositionSet collectIncompletePositions() {
+        List<PositionSet> sets = new ArrayList<>();
+        sets.add(state.getIncompleteRanges()
+                .getPositions(server.env().scheduler().getWallTimeUs()));
+        state.getCopies().getAll().forEach(copy -> sets.add(copy.getPreparedIncompletePositions()));
+        return PositionSet.createUnion(sets);
     }
 
     private List<Extent> listExtents(SalvageRows request) {

@@ -536,6 +536,10 @@ public final class OperationHandler {
         } else if (value == null && state.servesLoadedRows(pending.operation().getRestoreToken())) {
             sendResult(pending, ResultCode.RESULT_CODE_RESTORE_FENCE);
             return;
+        } else if (value == null
+                && state.getIncompleteRanges().getRestrictedPositions().contains(row.position())) {
+            sendResult(pending, ResultCode.RESULT_CODE_INCOMPLETE_RANGE);
+            return;
         }
         Result.Builder result =
                 createResult(value == null ? ResultCode.RESULT_CODE_NO_MATCH : ResultCode.RESULT_CODE_OK);

@@ -85,12 +85,13 @@ public final class ReadPermits {
         }
     }
 
-    /** Disputes and restores are rare, so ordinary reads deal with them. */
+    /** Disputes, incomplete ranges and restores are rare, so ordinary reads deal with them. */
     private boolean servesReads() {
         return !closed
                 && replica.isLeader()
                 && !state.doubtsOwnership()
                 && state.getScrub().getDisputesCount() == 0
+                && state.getIncompleteRanges().getRestrictedPositions().isEmpty()
                 && state.isCurrentRestoreToken(0)
                 && !state.servesLoadedRows(0);
     }

@@ -65,7 +65,7 @@ final class ReadTransaction {
     void readEachRow(RowAddress row, Runnable fallback) {
         List<RowAddress> addresses = keys.stream().map(row::withKey).toList();
         long changeCount = state.getChangeCount(row.position());
-        boolean mayLackRows = state.servesLoadedRows(read.getRestoreToken());
+        ResultCode absenceRefusal = findAbsenceRefusal(row);
         scheduler.beginTransactionRead(maxPageBytes);
         Consumer<List<byte @Nullable []>> onValues = values -> {
             RowPage page = state.getChangeCount(row.position()) == changeCount ? decodeRows(addresses, values) : null;
@@ -73,7 +73,7 @@ final class ReadTransaction {
                 scheduler.endTransactionRead(maxPageBytes, 0);
                 fallback.run();
             } else {
-                finishRead(createAnswer(page, mayLackRows));
+                finishRead(createAnswer(page, absenceRefusal));
             }
         };
         state.readRows(
@@ -86,7 +86,7 @@ final class ReadTransaction {
     }
 
     void readSnapshot(RowAddress row) {
-        boolean mayLackRows = state.servesLoadedRows(read.getRestoreToken());
+        ResultCode absenceRefusal = findAbsenceRefusal(row);
         RowSnapshot snapshot = state.openSnapshot(state.getOwnership().getOwnedExtents(row.chunk(), row.chunk() + 1));
         scheduler.beginTransactionRead(maxPageBytes);
         Consumer<Result> finish = result -> {
@@ -98,7 +98,7 @@ final class ReadTransaction {
                 keys,
                 maxPageBytes,
                 storeReads.trackRead(
-                        page -> finish.accept(createAnswer(page, mayLackRows)),
+                        page -> finish.accept(createAnswer(page, absenceRefusal)),
                         () -> finish.accept(
                                 createResult(ResultCode.RESULT_CODE_NOT_LEADER).build())));
     }
@@ -120,9 +120,19 @@ final class ReadTransaction {
         return new RowPage(rows, null);
     }
 
-    private Result createAnswer(RowPage page, boolean mayLackRows) {
-        return mayLackRows && page.next() == null && page.rows().size() < keys.size()
-                ? createResult(ResultCode.RESULT_CODE_RESTORE_FENCE).build()
+    /** Returns the answer in case a key has no row, or null if that proves its absence. */
+    private @Nullable ResultCode findAbsenceRefusal(RowAddress row) {
+        if (state.servesLoadedRows(read.getRestoreToken())) {
+            return ResultCode.RESULT_CODE_RESTORE_FENCE;
+        }
+        return state.getIncompleteRanges().getRestrictedPositions().contains(row.position())
+                ? ResultCode.RESULT_CODE_INCOMPLETE_RANGE
+                : null;
+    }
+
+    private Result createAnswer(RowPage page, @Nullable ResultCode absenceRefusal) {
+        return absenceRefusal != null && page.next() == null && page.rows().size() < keys.size()
+                ? createResult(absenceRefusal).build()
                 : runSteps(page);
     }
 

@@ -1,5 +1,6 @@
 package io.shardfence.shard.state;
 
+import io.shardfence.protocol.PositionSet;
 import io.shardfence.protocol.wire.ChangeHash;
 import io.shardfence.protocol.wire.ChunkRange;
 import io.shardfence.protocol.wire.CopyCursor;
@@ -78,6 +79,10 @@ public final class Copy {
     }
 
     /** Returns 0 while the copy is paused. */
+    public PositionSet getPreparedIncompletePositions() {
+        return new PositionSet(prepare.getIncompletePositionsList());
+    }
+
     public long getMoveId() {
         return directive.getMoveId();
     }

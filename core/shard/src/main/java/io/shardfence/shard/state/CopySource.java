@@ -257,6 +257,7 @@ public final class CopySource {
                 record -> state.copies.hasAnyChunk(
                         copy, record.getChunk(), record.getChunk() + record.getExtraChunkCount()),
                 prepare);
+        state.incompleteRanges.exportPositions(copy.ranges, prepare);
         return prepare.build();
     }
 

@@ -1,5 +1,6 @@
 package io.shardfence.shard.state;
 
+import io.shardfence.protocol.PositionSet;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.wire.ChunkRange;
 import io.shardfence.protocol.wire.CopyDirective;
@@ -24,11 +25,21 @@ public final class DirectiveActions {
         this.state = state;
     }
 
-    /** Returns false, with nothing changed, if the term fence refuses the directive. */
+    /** Returns false if the term fence refuses the directive, which changes nothing, or if the directive begins an ownership check. */
     public boolean applyDirective(Directive directive) {
-        if (!isAccepted(state, directive)) {
+        if (!isAccepted(state, directive) || OwnershipRepair.beginCheckIfContradicted(state, directive)) {
             return false;
         }
+        boolean endsDoubt = state.doubtsOwnership();
+        applyAcceptedDirective(directive);
+        if (endsDoubt) {
+            state.incompleteRanges.recordLoss(PositionSet.EMPTY);
+        }
+        state.incompleteRanges.applyAcceptance(directive.getLossAcceptance());
+        return true;
+    }
+
+    private void applyAcceptedDirective(Directive directive) {
         boolean isCorrection = OwnershipRepair.isCorrection(state, directive);
         ChunkRange initial = directive.getInitialChunks();
         if (!state.isInitialized() && initial.getStart() < initial.getEnd()) {
@@ -37,7 +48,7 @@ public final class DirectiveActions {
         }
         if (isCorrection) {
             applyCorrection(directive);
-            return true;
+            return;
         }
         // A kept receipt holds its chunks under their present indexes, so new copies and a split wait for a later list.
         boolean keepsReceipts = InheritedReceipts.markKeptReceipts(state, directive);
@@ -53,7 +64,6 @@ public final class DirectiveActions {
         dropAbsentCopies(directive);
         state.splitChunks(chunkCount);
         updateOpenCopies(directive, keepsReceipts);
-        return true;
     }
 
     private void updateOpenCopies(Directive directive, boolean keepsReceipts) {
@@ -173,6 +183,11 @@ public final class DirectiveActions {
             state.unmarkVersionsAbove(copy.firstRowVersion);
         }
         state.deleteRecords.dropVersionsBelow(copy.prepare.getMinDeleteVersion());
+        if (copy.outgoing) {
+            state.incompleteRanges.removeChunks(copy.ranges);
+        } else {
+            state.incompleteRanges.importPositions(copy.prepare);
+        }
         state.writeRecords.importRecords(copy.prepare);
         state.writeRecords.enforceLimits();
         state.commitCount++;

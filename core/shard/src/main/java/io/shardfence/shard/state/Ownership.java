@@ -16,6 +16,10 @@ public final class Ownership {
     private final int shard;
     private final KeyValueStore store;
     private final TreeMap<Integer, Extent> extents = new TreeMap<>();
+    /** The space in which {@link #digest} is that of the owned extents, or null if it must be computed. */
+    private @Nullable ChunkSpace digestSpace;
+
+    private long digest;
 
     Ownership(int shard, KeyValueStore store) {
         this.shard = shard;
@@ -65,6 +69,21 @@ public final class Ownership {
         }
         addRange(ranges, start, end);
         return ranges;
+    }
+
+    /** Returns the sum of {@link ChunkSpace#digestRange} over the owned chunks, whose indexes refer to {@code space}. */
+    public long getDigest(ChunkSpace space) {
+        if (!space.equals(digestSpace)) {
+            digestSpace = space;
+            digest = extents.values().stream().mapToLong(this::digestExtent).sum();
+        }
+        return digest;
+    }
+
+    private long digestExtent(@Nullable Extent extent) {
+        return digestSpace == null || extent == null || extent.owner() != shard
+                ? 0
+                : digestSpace.digestRange(extent.start(), extent.end());
     }
 
     /** Returns the first owned chunk from {@code start}, or -1. */
@@ -127,6 +146,7 @@ public final class Ownership {
     }
 
     void splitChunks(int factor) {
+        digestSpace = null;
         List<Extent> parents = List.copyOf(extents.values());
         removeExtents(extents);
         parents.forEach(extent -> putExtent(extent.withRange(extent.start() * factor, extent.end() * factor)));
@@ -134,11 +154,12 @@ public final class Ownership {
 
     private void removeExtents(Map<Integer, Extent> view) {
         view.keySet().forEach(chunk -> store.delete(StoreKeys.encodeIndex(StoreKeys.EXTENT, chunk)));
+        digest -= view.values().stream().mapToLong(this::digestExtent).sum();
         view.clear();
     }
 
     private void putExtent(Extent extent) {
-        extents.put(extent.start(), extent);
+        digest += digestExtent(extent) - digestExtent(extents.put(extent.start(), extent));
         StoredOwnership stored = StoredOwnership.newBuilder()
                 .setChunks(ChunkSpace.createRange(extent.start(), extent.end()))
                 .setOwner(extent.owner())

@@ -1,6 +1,7 @@
 package io.shardfence.shard.state;
 
 import io.shardfence.protocol.ChunkSpace;
+import io.shardfence.protocol.PositionSet;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.wire.ChunkRange;
 import io.shardfence.protocol.wire.CopyDirective;
@@ -8,6 +9,7 @@ import io.shardfence.protocol.wire.CopyState;
 import io.shardfence.protocol.wire.Directive;
 import io.shardfence.protocol.wire.MovePhase;
 import io.shardfence.protocol.wire.OwnershipCorrection;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -17,15 +19,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Aligns a shard with the chunk map after {@code recover --lost-nodes} or {@code --trust-disks}, or after the start of a sole replica on an old
- * disk. Its log may lack the commits of moves that the other shard has applied and the coordinators have closed, which would leave chunks with
+ * Aligns a shard with the chunk map after {@code recover --lost-nodes} or {@code --trust-disks}, or after the start of its replicas on old
+ * disks. Its log may lack the commits of moves that the other shard has applied and the coordinators have closed, which would leave chunks with
  * two owners or none.
  */
 public final class OwnershipRepair {
     private static final Logger LOG = LoggerFactory.getLogger(OwnershipRepair.class);
-
-    /** Further ranges are merged into the last, which then also covers intact chunks. */
-    private static final int MAX_INCOMPLETE_RANGE_COUNT = 256;
 
     private final ShardState state;
     private final OwnershipCorrection correction;
@@ -50,6 +49,44 @@ public final class OwnershipRepair {
     public static boolean beginCheck(ShardState state, long doubtId) {
         setDoubt(state, doubtId, !state.doubtsOwnership() || state.getFence().getDoubtIsCheck());
         return true;
+    }
+
+    /**
+     * Begins a check, and returns true, if the shard would not own the chunks of the map after {@code directive}. That is the only sign of a
+     * start of all its replicas and commit witnesses on old disks. The directive must not be applied then: it would drop the staged rows of
+     * a move that the coordinators have closed, which the correction commits.
+     */
+    static boolean beginCheckIfContradicted(ShardState state, Directive directive) {
+        if (state.doubtsOwnership()
+                || !directive.hasOwnershipDigest()
+                || predictDigest(state, directive) == directive.getOwnershipDigest()) {
+            return false;
+        }
+        LOG.warn(
+                "shard={} owns other chunks than the coordinators' map assigns to it, as after a start on old disks; it serves nothing until they correct it",
+                state.shard);
+        // Every replica derives the same id, which is not 0, and which no other directive yields.
+        return beginCheck(
+                state, (HashCommon.murmurHash3(directive.getLeadershipId()) + 2 * directive.getSequence()) | 1);
+    }
+
+    private static long predictDigest(ShardState state, Directive directive) {
+        if (!state.isInitialized()) {
+            ChunkRange initial = directive.getInitialChunks();
+            return new ChunkSpace(directive.getChunkCount()).digestRange(initial.getStart(), initial.getEnd());
+        }
+        long digest = state.ownership.getDigest(state.getSpace());
+        for (CopyDirective listed : directive.getCopiesList()) {
+            Copy copy = listed.getPhase() == MovePhase.MOVE_PHASE_COMMITTED
+                    ? state.copies.findById(listed.getCopyId())
+                    : null;
+            if (copy != null && copy.getMoveId() == listed.getMoveId() && copy.hasReceipt()) {
+                for (ChunkRange range : copy.ranges) {
+                    digest += (copy.outgoing ? -1 : 1) * state.getSpace().digestRange(range.getStart(), range.getEnd());
+                }
+            }
+        }
+        return digest;
     }
 
     private static void setDoubt(ShardState state, long doubtId, boolean isCheck) {
@@ -170,6 +207,7 @@ public final class OwnershipRepair {
         BitSet missingChunks = (BitSet) assignedChunks.clone();
         missingChunks.andNot(surplusChunks);
         surplusChunks.andNot(assignedChunks);
+        state.incompleteRanges.removeChunks(listRanges(surplusChunks));
         for (ChunkRange range : listRanges(surplusChunks)) {
             state.addByteCount(-state.samples.sumBytes(range.getStart(), range.getEnd()));
             state.ownership.getOwnedExtents(range.getStart(), range.getEnd()).forEach(discardRows);
@@ -195,30 +233,23 @@ public final class OwnershipRepair {
         if (incompleteChunks.isEmpty()) {
             return;
         }
-        // A second correction must not hide the losses of the first, which the operator may not have seen.
-        List<Long> earlierPositions = state.getIncompletePositions(correction.getTimeUs());
-        for (int index = 0; index < earlierPositions.size(); index += 2) {
-            incompleteChunks.set(
-                    state.getSpace().getChunk(earlierPositions.get(index)),
-                    state.getSpace().getChunk(earlierPositions.get(index + 1)) + 1);
+        PositionSet lost = PositionSet.createFromChunks(state.getSpace(), listRanges(incompleteChunks));
+        if (state.incompleteRanges.isEnforced()) {
+            state.incompleteRanges.recordLoss(lost);
+        } else {
+            // A second correction must not hide the losses of the first, which the operator may not have seen.
+            state.incompleteRanges.replacePositions(
+                    lost.addAll(state.incompleteRanges.getPositions(correction.getTimeUs()))
+                            .limitRangeCount(IncompleteRanges.MAX_REPORTED_RANGE_COUNT),
+                    correction.getTimeUs());
         }
-        List<Long> positions = new ArrayList<>();
-        for (ChunkRange range : listRanges(incompleteChunks)) {
-            if (positions.size() < 2 * MAX_INCOMPLETE_RANGE_COUNT) {
-                positions.add(state.getSpace().getFirstPosition(range.getStart()));
-            } else {
-                positions.remove(positions.size() - 1);
-            }
-            positions.add(state.getSpace().getLastPosition(range.getEnd() - 1));
-        }
-        state.incompletePositions = List.copyOf(positions);
-        state.incompleteTimeUs = correction.getTimeUs();
         // No record tells an incremental backup of the rows that these chunks have lost.
         state.deleteRecords.dropVersionsBelow(state.getRowFormat().getVersion() + 1);
         LOG.warn(
                 "shard={} has lost rows of the chunks that had just moved to it; import them from saved-rows/ or a backup: ranges={}",
                 state.shard,
-                Positions.formatRanges(positions));
+                Positions.formatRanges(lost.limitRangeCount(IncompleteRanges.MAX_REPORTED_RANGE_COUNT)
+                        .bounds()));
     }
 
     private List<ChunkRange> refineRanges(Copy copy) {

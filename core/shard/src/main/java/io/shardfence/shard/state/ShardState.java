@@ -26,7 +26,6 @@ import io.shardfence.protocol.wire.TokenRedemption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,8 +35,6 @@ import org.jspecify.annotations.Nullable;
  * it, in log order; everything public here but {@link #setScrub}, {@link #reportDamagedRow}, {@link #redeemToken} and {@link #getHistory} only reads.
  */
 public final class ShardState {
-    private static final long INCOMPLETE_REPORT_DURATION_US = TimeUnit.DAYS.toMicros(1);
-
     final int shard;
     final KeyValueStore store;
     final ShardRules rules;
@@ -54,14 +51,13 @@ public final class ShardState {
     final WriteRecords writeRecords;
     final ShardHistory history;
     final Loads loads;
+    final IncompleteRanges incompleteRanges;
     private final SessionFloors sessionFloors;
     /** The keys of the failed ingestions that the next checkpoint replaces. */
     private final List<byte[]> failedIngestionKeys = new ArrayList<>();
 
     long mapVersion;
     long commitCount;
-    List<Long> incompletePositions;
-    long incompleteTimeUs;
     private long byteCount;
     private Directive fence;
     private ChunkSpace space;
@@ -101,8 +97,7 @@ public final class ShardState {
                 checkpoint.getChecksumMarkers());
         unmarkVersionsAbove(rowFormat.getVersion());
         scrub = checkpoint.getScrub();
-        incompletePositions = checkpoint.getIncompletePositionsList();
-        incompleteTimeUs = checkpoint.getIncompleteTimeUs();
+        incompleteRanges = new IncompleteRanges(this, checkpoint);
         loads = new Loads(this, checkpoint.getLoad());
         space = new ChunkSpace(Math.max(1, fence.getChunkCount()));
         checkpoint.getGapsList().forEach(copies::recordGap);
@@ -135,12 +130,11 @@ public final class ShardState {
                     .setChecksumMarkers(rowFormat.getChecksumMarkers())
                     .setDeleteRecords(deleteRecords.toStored())
                     .setScrub(scrub)
-                    .addAllIncompletePositions(incompletePositions)
-                    .setIncompleteTimeUs(incompleteTimeUs)
                     .setMapVersion(mapVersion)
                     .setEvictionBound(savedEvictionBound);
             copies.saveCheckpoint(checkpoint);
             loads.saveCheckpoint(checkpoint);
+            incompleteRanges.saveCheckpoint(checkpoint);
             store.put(StoreKeys.CHECKPOINT, checkpoint.build().toByteArray());
             failedIngestionKeys.forEach(store::delete);
             failedIngestionKeys.clear();
@@ -191,9 +185,16 @@ public final class ShardState {
         return fence.getOwnershipDoubtId() != 0;
     }
 
-    /** See {@code ShardCheckpoint.incomplete_positions}. They are reported for a day, as of the wall time {@code nowUs}. */
+    public IncompleteRanges getIncompleteRanges() {
+        return incompleteRanges;
+    }
+
+    /** Returns {@link IncompleteRanges#getPositions} in the bounded form of a report. */
     public List<Long> getIncompletePositions(long nowUs) {
-        return nowUs - incompleteTimeUs < INCOMPLETE_REPORT_DURATION_US ? incompletePositions : List.of();
+        return incompleteRanges
+                .getPositions(nowUs)
+                .limitRangeCount(IncompleteRanges.MAX_REPORTED_RANGE_COUNT)
+                .bounds();
     }
 
     public ScrubProgress getScrub() {
@@ -472,10 +473,15 @@ public final class ShardState {
         }
         // A coordinator that has lost the finalization of an upgrade sends the earlier version.
         int clusterVersion = Math.max(fence.getClusterVersion(), directive.getClusterVersion());
+        if (!incompleteRanges.isEnforced() && clusterVersion >= VersionRange.VERSION_9) {
+            incompleteRanges.dropOutdatedPositions(directive.getTimeUs());
+        }
         fence = directive.toBuilder()
                 .clearCopies()
                 .clearConfirmedAborts()
                 .clearOwnershipCorrection()
+                .clearOwnershipDigest()
+                .clearLossAcceptance()
                 .setChunkCount(chunkCount)
                 .setClusterVersion(clusterVersion)
                 .build();

@@ -34,6 +34,14 @@ public final class WriteActions {
         };
     }
 
+    /** Only such a write is right in an incomplete range. A condition may concern a lost row, and the import would undo a delete. */
+    private static boolean onlySetsRows(Operation write) {
+        return write.getKind() != OperationKind.OPERATION_KIND_DELETE
+                && isUnconditional(write)
+                && Transactions.decodeTransaction(write).getStepsList().stream()
+                        .allMatch(step -> step.getKind() == OperationKind.OPERATION_KIND_SET);
+    }
+
     /** Returns the code, and a transaction's result. The code is UNAVAILABLE, with nothing changed, if the chunk is frozen or not owned. */
     public Result applyWrite(Operation write) {
         RowAddress row = RowAddress.locate(write.getKey(), state.getSpace());
@@ -56,7 +64,12 @@ public final class WriteActions {
         ResultCode code = state.writeRecords.findResult(write, extent.mapVersion());
         boolean isTransaction = Transactions.isTransaction(write.getKind());
         Result result;
-        if (code == null) {
+        if (code == null
+                && state.incompleteRanges.getRestrictedPositions().contains(row.position())
+                && !write.getIsImport()
+                && !onlySetsRows(write)) {
+            result = toResult(ResultCode.RESULT_CODE_INCOMPLETE_RANGE);
+        } else if (code == null) {
             effectHash = 0;
             result = isTransaction
                     ? applyTransaction(write, row, extent, copy)

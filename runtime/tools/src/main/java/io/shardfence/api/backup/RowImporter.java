@@ -32,6 +32,7 @@ public final class RowImporter {
     /** Returns how many rows were skipped because their keys exist, which is 0 with {@code overwrite}. Only then are deletes applied. */
     public static long importRows(ShardfenceClient client, RowSource source, boolean overwrite)
             throws IOException, InterruptedException {
+        client.markAsImporter();
         return importRows(client::execute, source, overwrite);
     }
 

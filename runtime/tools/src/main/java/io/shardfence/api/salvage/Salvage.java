@@ -3,6 +3,7 @@ package io.shardfence.api.salvage;
 import com.google.protobuf.ByteString;
 import io.shardfence.httpapi.RowLineWriter;
 import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.PositionSet;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.wire.PositionRange;
 import io.shardfence.protocol.wire.Row;
@@ -66,7 +67,7 @@ public final class Salvage {
         return rowCount;
     }
 
-    /** Returns the positions that no replica can read. Rows at the two ends of a range may have been written. */
+    /** Returns the positions that no replica can read, or whose shard has lost rows there. Some of their rows may have been written. */
     public List<PositionRange> getLostRanges() {
         return lostRanges;
     }
@@ -164,9 +165,15 @@ public final class Salvage {
     /** Writes the rows up to {@code rangeEnd}, and returns where the next page begins, or null after the last position. */
     private @Nullable RowCursor writePage(ShardQueryReply page, RowCursor from, long rangeEnd) throws IOException {
         long lastPosition = getMinimum(rangeEnd, page.getSalvage().getLastPosition());
+        long end = page.hasNext() ? getMinimum(page.getNext().getPosition(), lastPosition) : lastPosition;
         if (isOlderPage.test(page.getSalvage())) {
-            long end = page.hasNext() ? getMinimum(page.getNext().getPosition(), lastPosition) : lastPosition;
             addRange(olderRanges, from.getPosition(), end);
+        }
+        List<Long> incompleteBounds = new PositionSet(page.getSalvage().getIncompletePositionsList())
+                .retainAll(PositionSet.createRange(from.getPosition(), end))
+                .bounds();
+        for (int index = 0; index < incompleteBounds.size(); index += 2) {
+            addRange(lostRanges, incompleteBounds.get(index), incompleteBounds.get(index + 1));
         }
         for (Row row : page.getRowsList()) {
             if (!isBelow(lastPosition, Positions.hashKey(row.getKey()))) {

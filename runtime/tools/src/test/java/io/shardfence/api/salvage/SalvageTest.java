@@ -41,6 +41,16 @@ class SalvageTest {
     }
 
     @Test
+    void incompleteRangeIsLostAlthoughItsRowsAreSaved() throws Exception {
+        SalvagePage.Builder page = createIndexes(9, 9).addAllIncompletePositions(List.of(Long.MIN_VALUE, -1L));
+
+        Salvage salvage = salvageRange(ALL_POSITIONS, createReplica(ALL_POSITIONS, page));
+
+        assertThat(salvage.getLostRanges()).containsExactly(UPPER_HALF);
+        assertThat(salvage.getRowCount()).isEqualTo(listKeys(ALL_POSITIONS).size());
+    }
+
+    @Test
     void rowsThatTheMapGivesToAnotherShardAreOmitted() throws Exception {
         Salvage salvage = salvageRange(LOWER_HALF, createReplica(ALL_POSITIONS, createIndexes(9, 9)));
 
