@@ -32,3 +32,6 @@ By reading, the coordinators do not check which server reports a doubt. If the r
 
 **Tests.** `SoleReplicaTest` has 11 cases. The 7 with an old disk fail without the fix, and the other 4 are ordinary restarts. `correction.pml` has the bug as `sole-replica-skips-check`.
 On real processes, an old donor saved its 2 chunks, `status` named their range once the recipient was old too, and importing the files brought back all 100 rows.
+
+**The former server (fixed in 0.8.0).** The answer to a doubt went to whichever server had reported it. It now goes only to the shard's replicas in the topology, so the former server serves nothing.
+The test is `DirectiveSenderTest.doubtOfAFormerMemberIsAnsweredOnlyToThePresentOnes`. The fault was never shown on real processes.

@@ -318,9 +318,12 @@ public final class DirectiveSender {
         }
         channel.sentMs = context.getNowMs();
         int leaderNode = context.reports().getLeaderNode(shard);
-        List<Integer> nodes = leaderNode != 0 && channel.resendCount == 0
-                ? List.of(leaderNode)
-                : context.state().getTopology().getShards(shard).getReplicasList();
+        List<Integer> replicas = context.state().getTopology().getShards(shard).getReplicasList();
+        // A sole replica's former server elects itself if it starts on an old disk. A correction would let it serve.
+        boolean isFormerMember =
+                channel.message.getDirective().hasOwnershipCorrection() && !replicas.contains(leaderNode);
+        List<Integer> nodes =
+                leaderNode != 0 && channel.resendCount == 0 && !isFormerMember ? List.of(leaderNode) : replicas;
         nodes.forEach(node -> context.env().network().send(node, Lane.CONTROL, channel.message));
     }
 
