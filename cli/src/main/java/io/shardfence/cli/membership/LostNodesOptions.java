@@ -2,13 +2,18 @@ package io.shardfence.cli.membership;
 
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.admin.AdminException;
+import io.shardfence.cli.support.Pages;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.NodeEntry;
 import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.wire.AuditRecord;
+import io.shardfence.protocol.wire.AuditReply;
+import io.shardfence.protocol.wire.DataLoss;
 import io.shardfence.protocol.wire.LostGroup;
 import io.shardfence.protocol.wire.LostNodesReply;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -77,7 +82,24 @@ final class LostNodesOptions {
             reply = client.recoverLostNodes(node, lostNames, false);
             reply.getGroupsList().forEach(group -> groups.putIfAbsent(group.getGroup(), group));
         } while (!reply.getFinished() && System.nanoTime() - deadlineNs < 0);
+        if (reply.getFinished() && !reply.hasProblem()) {
+            listRecordedRisks(client, lostNames).forEach(group -> groups.putIfAbsent(group.getGroup(), group));
+        }
         return reply.toBuilder().clearGroups().addAllGroups(groups.values()).build();
+    }
+
+    /** A group that has gone on shows no loss any more, so a repeated command takes the risks of earlier ones from the audit log. */
+    private static List<LostGroup> listRecordedRisks(AdminClient admin, List<String> lostNames) {
+        return Pages.readAllPages(AuditReply.newBuilder(), admin::getAudit).getCommandsList().stream()
+                .map(AuditRecord::getCommand)
+                .filter(command -> !Collections.disjoint(command.getLostNodes().getNodesList(), lostNames))
+                .flatMap(command -> command.getLostNodes().getGroupsAtRiskList().stream()
+                        .map(group -> LostGroup.newBuilder()
+                                .setGroup(group)
+                                .setDataLoss(DataLoss.DATA_LOSS_POSSIBLE)
+                                .setReason("the earlier command " + command.getId() + " could not rule that out")
+                                .build()))
+                .toList();
     }
 
     /** A coordinator is preferred, because it has links to all nodes. An empty node has only the cluster file's topology. */

@@ -17,9 +17,7 @@ final class LostNodesText {
         }
         StringJoiner text = new StringJoiner("\n");
         groups.forEach(group -> text.add(Text.escapeUnprintable(group.getGroup()
-                + (group.getSurvivorsCount() == 0
-                        ? " cannot go on"
-                        : " goes on from " + String.join(", ", group.getSurvivorsList()))
+                + describeContinuation(group)
                 + ". " + describeLoss(group) + ": " + group.getReason() + ".")));
         if (groups.stream().anyMatch(LostNodesText::mayLoseChunks)) {
             text.add(
@@ -33,6 +31,14 @@ final class LostNodesText {
                 ? ""
                 : "These ranges were moving, and HAVE LOST some or all of their rows. First import their files `moved-FIRST-LAST-*` from the servers' saved-rows/, if any, and then their rows from a backup, with `export --range`. If the donor's disk is older than that backup, import only the backup. Until you then run `repair accept-loss`, requests for their missing rows fail, and so do backups:\n  "
                         + String.join("\n  ", ranges) + "\n";
+    }
+
+    /** The record of an earlier command names no survivors. */
+    private static String describeContinuation(LostGroup group) {
+        if (group.getSurvivorsCount() > 0) {
+            return " goes on from " + String.join(", ", group.getSurvivorsList());
+        }
+        return group.getDataLoss() == DataLoss.DATA_LOSS_POSSIBLE ? " has gone on" : " cannot go on";
     }
 
     private static boolean mayLoseChunks(LostGroup group) {

@@ -71,6 +71,16 @@ class RecoverLostNodesTest {
 
         checkRows("before");
         writeRows("after");
+        assertThat(cluster.runCli(
+                                "recover",
+                                "--lost-nodes",
+                                String.join(",", LOST_NAMES),
+                                "--accept-data-loss",
+                                "--timeout",
+                                "2m")
+                        .expectExitCode(0)
+                        .out())
+                .containsPattern("shard 2 .*MAY BE LOST");
         assertThat(cluster.runCli("audit").out()).contains("lost_nodes");
         for (String name : LOST_NAMES) {
             String successor = "new-" + name;
