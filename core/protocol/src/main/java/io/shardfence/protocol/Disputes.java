@@ -60,17 +60,16 @@ public final class Disputes {
 
     /** Returns the refusal for a read of {@code range}, or null if it may be served. */
     public static @Nullable ResultCode findRefusal(ScrubProgress progress, Dispute range) {
-        return findRefusal(progress, range, dispute -> true);
+        return findRefusal(progress, range, Disputes::blocksReads);
     }
 
-    /** As above, but a dispute that overlaps {@code range} counts only if it passes {@code filter}. */
-    public static @Nullable ResultCode findRefusal(ScrubProgress progress, Dispute range, Predicate<Dispute> filter) {
+    /** As above, but {@code isBlocking} decides for each dispute that overlaps {@code range}. */
+    public static @Nullable ResultCode findRefusal(ScrubProgress progress, Dispute range, Predicate<Dispute> isBlocking) {
         ResultCode refusal = null;
         for (Dispute dispute : progress.getDisputesList()) {
-            if (blocksReads(dispute)
-                    && isBeforeEnd(dispute.getFrom(), range)
+            if (isBeforeEnd(dispute.getFrom(), range)
                     && isBeforeEnd(range.getFrom(), dispute)
-                    && filter.test(dispute)) {
+                    && isBlocking.test(dispute)) {
                 if (isUndecided(dispute)) {
                     return ResultCode.RESULT_CODE_REPLICAS_DIFFER;
                 }

@@ -1,5 +1,6 @@
 package io.shardfence.shard.scrub;
 
+import io.shardfence.protocol.env.VersionRange;
 import io.shardfence.protocol.Disputes;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.env.Lane;
@@ -382,9 +383,10 @@ public final class ScrubDriver {
             recheckTimeMs = server.getNowMs() + RECHECK_INTERVAL_MS;
             return;
         } else if (dispute == null || !awaitsVerdict(dispute) || !vote.hasCommonEnd()) {
+            boolean listsWrongNodes = state.getClusterVersion() >= VersionRange.VERSION_9;
             Disputes.assignState(
                     progress,
-                    range,
+                    range.toBuilder().addAllWrongNodes(listsWrongNodes ? vote.listWrongNodes() : List.of()).build(),
                     vote.listWrongNodes().isEmpty()
                             ? DisputeState.DISPUTE_STATE_SUSPECTED
                             : DisputeState.DISPUTE_STATE_DECIDABLE);

@@ -213,9 +213,12 @@ public final class ShardState {
         scrub = applied.build();
     }
 
-    /** Returns the refusal for a read of {@code range}, or null if no dispute covers one of its owned rows. */
+    /** Returns the refusal for a read of {@code range}, or null if this replica may serve all its owned rows. */
     public @Nullable ResultCode findDisputeRefusal(Dispute range) {
         return Disputes.findRefusal(scrub, range, dispute -> {
+            if (!Disputes.blocksReads(dispute) && !dispute.getWrongNodesList().contains(env.nodeId())) {
+                return false;
+            }
             int firstChunk = Math.max(
                     space.getChunk(range.getFrom().getPosition()),
                     space.getChunk(dispute.getFrom().getPosition()));
