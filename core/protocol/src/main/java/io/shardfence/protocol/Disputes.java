@@ -64,7 +64,8 @@ public final class Disputes {
     }
 
     /** As above, but {@code isBlocking} decides for each dispute that overlaps {@code range}. */
-    public static @Nullable ResultCode findRefusal(ScrubProgress progress, Dispute range, Predicate<Dispute> isBlocking) {
+    public static @Nullable ResultCode findRefusal(
+            ScrubProgress progress, Dispute range, Predicate<Dispute> isBlocking) {
         ResultCode refusal = null;
         for (Dispute dispute : progress.getDisputesList()) {
             if (isBeforeEnd(dispute.getFrom(), range)

@@ -22,17 +22,24 @@ class PendingVerdictTest extends WrongRowScenario {
     void onlyTheWrongReplicaRefusesReads(boolean isLeaderWrong) {
         int pageBytes = ShardRules.DEFAULT.getMaxPageBytes();
         startCluster(
-                1, new ClusterShape(3, 3, 2, 3, 8, 1, 4, true, pageBytes, 4_096, RaftOptions.DEFAULT), RuleSet.PRODUCTION);
+                1,
+                new ClusterShape(3, 3, 2, 3, 8, 1, 4, true, pageBytes, 4_096, RaftOptions.DEFAULT),
+                RuleSet.PRODUCTION);
         ShardState state = getLeader().findShardState(0);
         int silentNode = getFollowers().get(0).getId();
         injectFault(isLeaderWrong ? getLeader() : getFollowers().get(1), Fault.MISSING, 17);
         cluster.getNetwork()
-                .addFilter((sender, receiver, lane, message) ->
-                        sender != silentNode || !message.hasScrub() || state.getScrub().getDisputesCount() == 0);
+                .addFilter((sender, receiver, lane, message) -> sender != silentNode
+                        || !message.hasScrub()
+                        || state.getScrub().getDisputesCount() == 0);
         simulation.requireOutcome(
-                Command.newBuilder().setId("scrub").setStartScrub(StartScrubCommand.getDefaultInstance()).build(),
+                Command.newBuilder()
+                        .setId("scrub")
+                        .setStartScrub(StartScrubCommand.getDefaultInstance())
+                        .build(),
                 OUTCOME_STATUS_OK);
-        simulation.waitUntil("the scrub found the difference", () -> state.getScrub().getDisputesCount() > 0);
+        simulation.waitUntil(
+                "the scrub found the difference", () -> state.getScrub().getDisputesCount() > 0);
 
         assertThat(simulation.runOperations(OperationType.GET, simulation.getAllKeys()))
                 .extracting(DataResult::isFailure)

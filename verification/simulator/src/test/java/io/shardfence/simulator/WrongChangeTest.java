@@ -13,10 +13,10 @@ import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.raft.RaftOptions;
 import io.shardfence.shard.state.Copy;
 import io.shardfence.shard.state.ShardRules;
+import io.shardfence.shard.state.ShardState;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.RuleSet;
 import io.shardfence.simulator.cluster.SimulatedNode;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -82,11 +82,12 @@ class WrongChangeTest extends WrongRowScenario {
     @Test
     void rightLeaderDoesNotCommitTheChangesOfAWrongPredecessor() {
         beginCatchUp();
-        List<String> expected = makeWrongReplicaSendChanges();
+        makeWrongReplicaSendChanges();
         cluster.getNetwork().addFilter(batchFilter);
         transferLeadership(getFollowers().get(0));
-        // The successor's present hash is then of a later entry than its predecessor's.
-        simulation.runOperations(OperationType.SET_IF_ABSENT, List.of(0, 1));
+        // The successor then has as many changes as the cursor counts, and a hash of a later entry.
+        simulation.runOperations(OperationType.SET_IF_PRESENT, List.of(0, 1));
+        List<String> expected = readRows(getLeader(), 0);
         cluster.getNetwork().removeFilter(batchFilter);
 
         assertCommittedRows(expected);
@@ -136,9 +137,8 @@ class WrongChangeTest extends WrongRowScenario {
         cluster.getNetwork().removeFilter(batchFilter);
 
         if (changesLeader) {
-            simulation.waitUntil(
-                    "the copy ended",
-                    () -> getLeader().findShardState(0).getCopies().findById(copyId) == null);
+            ShardState donor = getLeader().findShardState(0);
+            simulation.waitUntil("the copy ended", () -> donor.getCopies().findById(copyId) == null);
             assertCommittedRows(readRows(getLeader(), 0));
         } else {
             assertCommittedCopy(copyId);
@@ -147,21 +147,19 @@ class WrongChangeTest extends WrongRowScenario {
     }
 
     @Test
-    void confirmationArrivesBeforeTheRecipientsReceipt() {
-        beginCatchUp();
+    void commitWaitsForTheConfirmationButPrepareDoesNot() {
+        long copyId = beginCatchUp();
         writeAllKeys(OperationType.SET_IF_PRESENT);
-        List<CopyState> receipts = new ArrayList<>();
-        cluster.getNetwork().addFilter((sender, receiver, lane, message) -> {
-            message.getShardReport().getCopiesList().stream()
-                    .filter(line -> line.getChangeHash() != 0 && !line.getAwaitsHashConfirmation())
-                    .forEach(line -> receipts.add(line.getState()));
-            return true;
-        });
+        FakeNetwork.MessageFilter replyFilter = createFilter(Envelope::hasExportReply);
+        cluster.getNetwork().addFilter(replyFilter);
+        cluster.getNetwork().removeFilter(freezeFilter);
 
-        assertCommittedRows(readRows(getLeader(), 0));
+        simulation.waitUntil("the copy is prepared", () -> getCopy(1).getState() == CopyState.COPY_STATE_PREPARED);
+        simulation.getScheduler().runFor(1_000);
+        assertThat(getLeader().findShardState(0).getCommitCount()).isZero();
 
-        assertThat(receipts.stream().distinct())
-                .containsExactly(CopyState.COPY_STATE_FROZEN, CopyState.COPY_STATE_PREPARED);
+        cluster.getNetwork().removeFilter(replyFilter);
+        assertCommittedCopy(copyId);
     }
 
     @Test

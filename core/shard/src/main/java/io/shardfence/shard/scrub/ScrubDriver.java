@@ -1,9 +1,9 @@
 package io.shardfence.shard.scrub;
 
-import io.shardfence.protocol.env.VersionRange;
 import io.shardfence.protocol.Disputes;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.env.Lane;
+import io.shardfence.protocol.env.VersionRange;
 import io.shardfence.protocol.wire.Dispute;
 import io.shardfence.protocol.wire.DisputeState;
 import io.shardfence.protocol.wire.Envelope;
@@ -386,7 +386,9 @@ public final class ScrubDriver {
             boolean listsWrongNodes = state.getClusterVersion() >= VersionRange.VERSION_9;
             Disputes.assignState(
                     progress,
-                    range.toBuilder().addAllWrongNodes(listsWrongNodes ? vote.listWrongNodes() : List.of()).build(),
+                    range.toBuilder()
+                            .addAllWrongNodes(listsWrongNodes ? vote.listWrongNodes() : List.of())
+                            .build(),
                     vote.listWrongNodes().isEmpty()
                             ? DisputeState.DISPUTE_STATE_SUSPECTED
                             : DisputeState.DISPUTE_STATE_DECIDABLE);
