@@ -2,6 +2,7 @@ package io.shardfence.routing;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Positions;
+import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.ScanKeys;
@@ -9,6 +10,7 @@ import io.shardfence.protocol.wire.ShardQueryReply;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /** The keys of one {@code {tag}} from {@code from}, inclusive, to {@code to}, exclusive, in the order of their unsigned bytes. */
@@ -33,13 +35,26 @@ public record TagRange(ByteString from, ByteString to, boolean reverse) {
         return pager;
     }
 
-    /** Turns a range into the pages that its shard returns. Each page is one instant. */
+    /**
+     * Turns a range into the pages that its shard returns. Each page is one instant, which the next page shares if the shard
+     * has ended this one before it was full.
+     */
     public static final class Pager {
+        /** Of one instant. Each takes a failover or a move. */
+        private static final int MAX_RESTART_COUNT = 8;
+
         private final TagRange range;
         private final boolean returnsValues;
         private ByteString startKey;
         private ByteString endKey;
         private long remainingCount;
+        /** Null unless the next page continues a snapshot. */
+        private @Nullable Instant instant;
+
+        private int restartCount;
+
+        /** A snapshot, and the pager's state before its first page. */
+        private record Instant(long snapshotId, ByteString startKey, ByteString endKey, long remainingCount) {}
 
         private Pager(TagRange range, long maxRowCount, boolean returnsValues) {
             this.range = range;
@@ -62,7 +77,27 @@ public record TagRange(ByteString from, ByteString to, boolean reverse) {
                     .setMaxKeyCount((int) Math.min(maxKeyCount, remainingCount))
                     .setReturnsValues(returnsValues)
                     .setReverse(range.reverse)
+                    .setRetainsSnapshot(true)
+                    .setSnapshotId(instant == null ? 0 : instant.snapshotId)
                     .build();
+        }
+
+        /**
+         * Goes back to the start of the current instant, if {@code failure} says that its snapshot is lost. Returns how many of the latest
+         * rows the caller must discard, or nothing if the failure is final.
+         */
+        public OptionalInt restartInstant(QueryResult failure) {
+            if (instant == null
+                    || failure.reply().getCode() != ResultCode.RESULT_CODE_SNAPSHOT_EXPIRED
+                    || ++restartCount > MAX_RESTART_COUNT) {
+                return OptionalInt.empty();
+            }
+            int rowCount = Math.toIntExact(instant.remainingCount - remainingCount);
+            startKey = instant.startKey;
+            endKey = instant.endKey;
+            remainingCount = instant.remainingCount;
+            instant = null;
+            return OptionalInt.of(rowCount);
         }
 
         /** Returns the rows of the range in {@code page}, which answers the latest request. */
@@ -72,6 +107,12 @@ public record TagRange(ByteString from, ByteString to, boolean reverse) {
             List<Row> rows = page.getRowsList().stream()
                     .filter(row -> Positions.findTag(row.getKey()).equals(tag))
                     .toList();
+            if (page.getSnapshotId() == 0) {
+                instant = null;
+                restartCount = 0;
+            } else if (instant == null) {
+                instant = new Instant(page.getSnapshotId(), startKey, endKey, remainingCount);
+            }
             remainingCount = page.hasNext() ? remainingCount - rows.size() : 0;
             if (page.hasNext()) {
                 // The last row has a checksum, which the cursor lacks.

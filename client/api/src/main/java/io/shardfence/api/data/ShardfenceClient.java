@@ -46,6 +46,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.BiConsumer;
@@ -524,10 +525,16 @@ public final class ShardfenceClient implements AutoCloseable {
             result.complete(rows);
             return;
         }
-        var unused = submitQuery(
+        var unused = submitUncheckedQuery(
                         callback -> client.scanKeys(pager.createRequest(Integer.MAX_VALUE), timeoutMs, callback))
                 .thenAccept(page -> {
-                    rows.addAll(pager.acceptPage(page));
+                    OptionalInt discardedCount = pager.restartInstant(page);
+                    if (discardedCount.isPresent()) {
+                        rows.subList(rows.size() - discardedCount.getAsInt(), rows.size())
+                                .clear();
+                    } else {
+                        rows.addAll(pager.acceptPage(requireReply(page)));
+                    }
                     readRangePages(pager, rows, result);
                 })
                 .exceptionally(failure -> {
@@ -583,16 +590,21 @@ public final class ShardfenceClient implements AutoCloseable {
     }
 
     private CompletableFuture<ShardQueryReply> submitQuery(Consumer<Consumer<QueryResult>> starter) {
-        return tracker.submitRequest(runtime, 0, ShardfenceClient::createFailedQuery, starter)
-                .thenApply(result -> {
-                    if (!result.isOk()) {
-                        boolean isRefused = result.reply().getCode() == ResultCode.RESULT_CODE_INVALID;
-                        throw new ShardfenceException(
-                                isRefused ? Status.INVALID : tracker.getReadStatus(Status.UNAVAILABLE),
-                                result.reason());
-                    }
-                    return result.reply();
-                });
+        return submitUncheckedQuery(starter).thenApply(this::requireReply);
+    }
+
+    /** The future never fails. */
+    private CompletableFuture<QueryResult> submitUncheckedQuery(Consumer<Consumer<QueryResult>> starter) {
+        return tracker.submitRequest(runtime, 0, ShardfenceClient::createFailedQuery, starter);
+    }
+
+    private ShardQueryReply requireReply(QueryResult result) {
+        if (!result.isOk()) {
+            boolean isRefused = result.reply().getCode() == ResultCode.RESULT_CODE_INVALID;
+            throw new ShardfenceException(
+                    isRefused ? Status.INVALID : tracker.getReadStatus(Status.UNAVAILABLE), result.reason());
+        }
+        return result.reply();
     }
 
     private static QueryResult createFailedQuery(Failure failure) {

@@ -2,10 +2,8 @@ package io.shardfence.shard.query;
 
 import static io.shardfence.shard.context.QueryReplies.createReply;
 
-import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Disputes;
 import io.shardfence.protocol.PositionSet;
-import io.shardfence.protocol.RowChecksums;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.AppliedEntry;
 import io.shardfence.protocol.wire.CheckEntries;
@@ -29,7 +27,6 @@ import io.shardfence.shard.request.ReadScheduler;
 import io.shardfence.shard.request.StoreReads;
 import io.shardfence.shard.state.Extent;
 import io.shardfence.shard.state.RowPage;
-import io.shardfence.shard.state.RowSnapshot;
 import io.shardfence.shard.state.ShardState;
 import io.shardfence.transfer.Direction;
 import java.util.List;
@@ -51,6 +48,7 @@ public final class QueryHandler {
     private final Replica replica;
     private final OpenSnapshots snapshots;
     private final BackupCuts cuts;
+    private final KeyScans keyScans;
     private final StoreReads storeReads = new StoreReads();
     private int unconfirmedCount;
     private int pacedCount;
@@ -64,6 +62,7 @@ public final class QueryHandler {
         this.replica = replica;
         this.snapshots = snapshots;
         this.cuts = cuts;
+        keyScans = new KeyScans(server);
         lastRowChangeIndex = replica.getAppliedIndex();
     }
 
@@ -132,6 +131,7 @@ public final class QueryHandler {
 
     public void abortStoreReads() {
         storeReads.abortAll();
+        keyScans.releaseAll();
     }
 
     private void readRows(int peer, ShardQuery query, Runnable read) {
@@ -305,21 +305,21 @@ public final class QueryHandler {
                         .setPosition(state.getSpace().getFirstPosition(end))
                         .build()
                 : null;
-        RowSnapshot snapshot = state.openSnapshot(state.getOwnership().getOwnedExtents(start, end));
+        KeyScans.Scan scan = keyScans.openScan(
+                request, () -> state.openSnapshot(state.getOwnership().getOwnedExtents(start, end)));
+        if (scan == null) {
+            respond.accept(createReply(ResultCode.RESULT_CODE_SNAPSHOT_EXPIRED));
+            return;
+        }
         AppliedEntry appliedEntry = state.getAppliedEntry();
         PositionSet incompletePositions = state.getIncompleteRanges().getRestrictedPositions();
         server.replies().getReadScheduler().beginStoreRead();
         Consumer<ShardQueryReply.Builder> finish = reply -> {
-            snapshot.close();
+            scan.close();
             server.replies().getReadScheduler().endStoreRead(server.rules().getMaxPageBytes());
             respond.accept(reply);
         };
         Consumer<RowPage> onPage = page -> {
-            List<Row> rows = request.getReturnsValues()
-                    ? page.rows()
-                    : page.rows().stream()
-                            .map(row -> RowChecksums.createRow(row.getKey(), ByteString.EMPTY))
-                            .toList();
             RowCursor next = page.next() != null ? page.next() : afterEnd;
             long position = request.getFrom().getPosition();
             ResultCode refusal = state.findDisputeRefusal(
@@ -331,14 +331,14 @@ public final class QueryHandler {
                 refusal = ResultCode.RESULT_CODE_INCOMPLETE_RANGE;
             }
             finish.accept(
-                    refusal == null ? createPageReply(rows, next).setAppliedEntry(appliedEntry) : createReply(refusal));
+                    refusal == null
+                            ? createPageReply(page.rows(), next)
+                                    .setAppliedEntry(appliedEntry)
+                                    .setSnapshotId(scan.getRetainedId())
+                            : createReply(refusal));
         };
         Consumer<RowPage> trackedRead =
                 storeReads.trackRead(onPage, () -> finish.accept(createReply(ResultCode.RESULT_CODE_NOT_LEADER)));
-        if (request.hasEndKey()) {
-            snapshot.readRange(request, maxKeyCount, server.rules().getMaxPageBytes(), trackedRead);
-        } else {
-            snapshot.readPage(request.getFrom(), maxKeyCount, server.rules().getMaxPageBytes(), trackedRead);
-        }
+        scan.readPage(maxKeyCount, trackedRead);
     }
 }

@@ -9,6 +9,7 @@ import io.shardfence.routing.QueryResult;
 import io.shardfence.routing.TagRange;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /** {@code RANGE from to [AFTER key] [LIMIT n] [REV] [WITHVALUES]}. A reply that is shorter than its limit ends the range. */
@@ -71,7 +72,11 @@ final class RangeExecution extends QueryExecution {
     @Nullable
     Reply advanceQuery(OperationWindow window, @Nullable QueryResult result) {
         if (result != null && !result.isOk()) {
-            return createFailureReply(result);
+            OptionalInt discardedCount = pager.restartInstant(result);
+            if (discardedCount.isEmpty()) {
+                return createFailureReply(result);
+            }
+            removeLastElements(discardedCount.getAsInt() * (returnsValues ? 2 : 1));
         } else if (result != null) {
             pager.acceptPage(result.reply()).forEach(this::addRow);
         }
@@ -91,6 +96,12 @@ final class RangeExecution extends QueryExecution {
             keyspace.scanKeys(request, beginFetch(window));
         }
         return null;
+    }
+
+    private void removeLastElements(int elementCount) {
+        for (int index = 0; index < elementCount; index++) {
+            memoryBytes -= elements.remove(elements.size() - 1).getMemoryBytes();
+        }
     }
 
     private void addRow(Row row) {

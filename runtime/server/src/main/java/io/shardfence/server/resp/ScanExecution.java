@@ -202,8 +202,9 @@ final class ScanExecution extends QueryExecution {
         if (nextBucket > firstBucket) {
             return hasEnoughKeys() ? keys.createReplyBefore(nextBucket) : null;
         }
-        // A small tag comes whole, whatever COUNT is, because a handle can expire.
-        return memoryShort || scannedCount >= MAX_KEY_COUNT || pageCount >= MAX_PAGE_COUNT
+        // A small tag comes whole, whatever COUNT and its values are, because a handle can expire.
+        boolean isLargeTag = scannedCount >= MAX_KEY_COUNT || ScannedKeys.hasHandle(cursor);
+        return isLargeTag && (memoryShort || scannedCount >= MAX_KEY_COUNT || pageCount >= MAX_PAGE_COUNT)
                 ? keys.createReplyWithHandle(keyspace.saveCursor(next))
                 : null;
     }

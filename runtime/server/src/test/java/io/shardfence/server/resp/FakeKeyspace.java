@@ -48,6 +48,9 @@ final class FakeKeyspace implements Keyspace {
 
     boolean failsScans;
     int maxPageRowCount = Integer.MAX_VALUE;
+    /** While positive, a page offers a snapshot, and the query that continues it fails. */
+    int lostSnapshotCount;
+
     int cancelledCount;
     int abandonmentCount;
     int scannedCount;
@@ -149,6 +152,12 @@ final class FakeKeyspace implements Keyspace {
                 return;
             }
             ShardQueryReply.Builder page = ShardQueryReply.newBuilder().setCode(ResultCode.RESULT_CODE_OK);
+            if (scan.getSnapshotId() != 0) {
+                lostSnapshotCount--;
+                callback.accept(new QueryResult(
+                        page.setCode(ResultCode.RESULT_CODE_SNAPSHOT_EXPIRED).build(), 0, "injected"));
+                return;
+            }
             RowCursor from = scan.getFrom();
             NavigableMap<RowCursor, ByteString> selected = scan.hasEndKey()
                     ? rows.subMap(
@@ -159,7 +168,7 @@ final class FakeKeyspace implements Keyspace {
                     : rows.tailMap(from, true);
             for (RowCursor row : scan.getReverse() ? selected.descendingKeySet() : selected.keySet()) {
                 if (page.getRowsCount() == Math.min(scan.getMaxKeyCount(), maxPageRowCount)) {
-                    page.setNext(row);
+                    page.setNext(row).setSnapshotId(lostSnapshotCount);
                     break;
                 }
                 scannedCount++;
