@@ -11,6 +11,7 @@ import io.shardfence.protocol.wire.AuditReply;
 import io.shardfence.protocol.wire.DataLoss;
 import io.shardfence.protocol.wire.LostGroup;
 import io.shardfence.protocol.wire.LostNodesReply;
+import io.shardfence.protocol.wire.NodeReply;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import java.time.Duration;
 import java.util.Collections;
@@ -19,12 +20,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options of {@code recover --lost-nodes}, and its requests. */
 final class LostNodesOptions {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
+
+    /** Each probe is a request of its own, and a cluster may have thousands of servers. */
+    private static final int MAX_SERVER_REPLY_COUNT = 3;
 
     /** A request needs time for its surveys, whatever is left of {@code --timeout}. */
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(20);
@@ -69,7 +74,7 @@ final class LostNodesOptions {
         long deadlineNs = System.nanoTime() + timeout.toNanos();
         List<String> lostNames =
                 Objects.requireNonNull(names).stream().distinct().toList();
-        NodeEntry node = findRunningNode(admin.withTimeout(PROBE_TIMEOUT), file, lostNames);
+        NodeEntry node = findRunningNode(admin.withTimeout(PROBE_TIMEOUT)::getNode, file, lostNames);
         AdminClient client = admin.withTimeout(REQUEST_TIMEOUT);
         LostNodesReply reply = client.recoverLostNodes(node, lostNames, true);
         if (isDryRun) {
@@ -102,21 +107,52 @@ final class LostNodesOptions {
                 .toList();
     }
 
-    /** A coordinator is preferred, because it has links to all nodes. An empty node has only the cluster file's topology. */
-    private static NodeEntry findRunningNode(AdminClient admin, ClusterFile file, List<String> lostNames) {
+    /**
+     * Returns the node that plans the recovery from its own topology, which must have every shard. A replaced coordinator, or one
+     * that was down, has an old one. Among equals a coordinator is preferred, because it has links to all nodes.
+     */
+    static NodeEntry findRunningNode(Function<NodeEntry, NodeReply> getNode, ClusterFile file, List<String> lostNames) {
+        NodeEntry bestNode = null;
+        NodeReply bestReply = NodeReply.getDefaultInstance();
         for (NodeEntry.Role role : List.of(NodeEntry.Role.COORDINATOR, NodeEntry.Role.SERVER)) {
+            int replyCount = 0;
             for (NodeEntry node : file.getNodes(role)) {
-                try {
-                    if (!lostNames.contains(node.name()) && admin.getNode(node).hasHistoryId()) {
-                        return node;
-                    }
-                } catch (AdminException e) {
-                    if (e.getOutcome().getStatus() != OutcomeStatus.OUTCOME_STATUS_RETRYABLE) {
-                        throw e;
-                    }
+                NodeReply reply = lostNames.contains(node.name()) ? null : probeNode(getNode, node);
+                if (reply == null) {
+                    continue;
+                }
+                if (bestNode == null || hasLaterTopology(reply, bestReply)) {
+                    bestNode = node;
+                    bestReply = reply;
+                }
+                if (role == NodeEntry.Role.SERVER && ++replyCount == MAX_SERVER_REPLY_COUNT) {
+                    break;
                 }
             }
         }
-        throw new AdminException(Outcomes.createRetryable("no node answers that is neither lost nor empty"));
+        if (bestNode == null) {
+            throw new AdminException(Outcomes.createRetryable("no node answers that is neither lost nor empty"));
+        }
+        return bestNode;
+    }
+
+    /** Versions are comparable only within one history. */
+    private static boolean hasLaterTopology(NodeReply first, NodeReply second) {
+        return first.getHistoryId().equals(second.getHistoryId())
+                ? first.getTopologyVersion() > second.getTopologyVersion()
+                : first.getParentHistoryId().equals(second.getHistoryId());
+    }
+
+    /** Returns null if {@code node} is silent, or is empty and so has only the cluster file's topology. */
+    private static @Nullable NodeReply probeNode(Function<NodeEntry, NodeReply> getNode, NodeEntry node) {
+        try {
+            NodeReply reply = getNode.apply(node);
+            return reply.hasHistoryId() ? reply : null;
+        } catch (AdminException e) {
+            if (e.getOutcome().getStatus() != OutcomeStatus.OUTCOME_STATUS_RETRYABLE) {
+                throw e;
+            }
+            return null;
+        }
     }
 }

@@ -203,7 +203,7 @@ final class PeerNetwork implements Network {
         ClusterHistory peerHistory = hello.historyStatus().getHistory();
         // An empty coordinator would take an empty reply for a permission to bootstrap.
         ClusterHistory history = peerHistory.getId() == 0 ? historyStatus.getHistory() : peerHistory;
-        return new Hello(clusterId, hello.lane(), hello.targetId(), hello.sourceId())
+        return new Hello(clusterId, hello.lane(), /* sourceId= */ hello.targetId(), /* targetId= */ hello.sourceId())
                 .withProcess(process)
                 .withHistoryStatus(
                         HistoryStatus.newBuilder().setHistory(history).build())

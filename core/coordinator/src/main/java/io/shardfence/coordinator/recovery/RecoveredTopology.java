@@ -60,12 +60,15 @@ final class RecoveredTopology {
                 .addAllNodes(Stream.concat(coordinators.stream(), servers.stream())
                         .sorted(Comparator.comparingInt(NodeInfo::getId))
                         .toList());
+        // A lost founder that was removed is named only in lost_nodes, and a new node with its id would be refused.
+        int lastNodeId = Stream.concat(
+                        Stream.of(survey.topology(), clusterFile.getTopology()).map(Topologies::getMaxNodeId),
+                        survey.topology().getLostNodesList().stream())
+                .reduce(0, Math::max);
         return new Progress.Done<>(BeginRecovery.newBuilder()
                 .setHistory(child)
                 .setSpec(clusterFile.toBuilder().setTopology(topology))
-                .setLastNodeId(Math.max(
-                        Topologies.getMaxNodeId(survey.topology()),
-                        Topologies.getMaxNodeId(clusterFile.getTopology()))));
+                .setLastNodeId(lastNodeId));
     }
 
     private static Stream<NodeInfo> listNodes(Topology topology, NodeRole role) {

@@ -116,6 +116,13 @@ final class RecoveryRun {
             return Optional.of(survey.joinNames(runningNodes) + " still " + (runningNodes.size() == 1 ? "runs" : "run")
                     + "; stop every node that is lost, and name no other");
         }
+        List<Integer> laterNodes = survey.listNodesWithUnknownShards();
+        if (!laterNodes.isEmpty()) {
+            return Optional.of(
+                    "the topology of " + survey.joinNames(List.of(env.nodeId())) + " lacks shards that are on "
+                            + survey.joinNames(laterNodes.subList(0, 1))
+                            + "; send the request to that server, for example by naming it first in the cluster file");
+        }
         return plans.stream()
                 .filter(plan -> !plan.listRequiredSilentNodes().isEmpty())
                 .findFirst()

@@ -65,10 +65,22 @@ record SurveyResult(Topology topology, Set<Integer> lostNodes, Map<Integer, Surv
                         && replica.getLastIndex() > 1);
     }
 
-    /** Returns whether the coordinators have a leader, and no node has a later topology. */
+    /** Returns the nodes with a later topology and a replica of a shard that {@link #topology} lacks, and that no plan would cover. */
+    List<Integer> listNodesWithUnknownShards() {
+        return reports.entrySet().stream()
+                .filter(entry -> entry.getValue().getTopologyVersion() > topology.getVersion()
+                        && entry.getValue().getReplicasList().stream()
+                                .anyMatch(replica -> replica.getGroup() != Groups.COORDINATOR
+                                        && replica.getGroup() >= topology.getShardsCount()))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    /** Returns whether the coordinators have a leader with this topology, and no node has a later one. */
     boolean isTopologyCurrent() {
         return reports.values().stream().allMatch(report -> report.getTopologyVersion() <= topology.getVersion())
                 && reports.values().stream()
+                        .filter(report -> report.getTopologyVersion() == topology.getVersion())
                         .flatMap(report -> report.getReplicasList().stream())
                         .anyMatch(replica -> replica.getGroup() == Groups.COORDINATOR && replica.getIsServing());
     }
