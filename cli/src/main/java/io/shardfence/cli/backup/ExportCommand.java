@@ -1,5 +1,6 @@
 package io.shardfence.cli.backup;
 
+import io.shardfence.backup.repository.BackupsByTime;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.backup.ChangeCounter;
 import io.shardfence.api.backup.ClusterExport;
@@ -86,6 +87,9 @@ public final class ExportCommand extends ClusterCommand {
                 return writeRows(export::readRows, selection, manifest);
             }
             BackupManifest baseManifest = new Catalog(repository).readManifest(baseBackupId);
+            if (repositoryOptions.selectsByTime()) {
+                BackupsByTime.requireSameHistory(new Catalog(repository), manifest.getBackupId(), baseBackupId);
+            }
             BackupReports.warnOfDefect(baseManifest, this::printNotice);
             BackupReader base = new BackupReader(repository, baseManifest);
             return writeRows(writer -> export.readChanges(base, writer), selection, manifest);

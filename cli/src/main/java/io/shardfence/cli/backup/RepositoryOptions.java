@@ -70,6 +70,10 @@ class RepositoryOptions {
             return super.isPresent();
         }
 
+        boolean selectsByTime() {
+            return time != null;
+        }
+
         boolean selectsBackup() {
             return time != null || findBackupId().isPresent();
         }

@@ -37,6 +37,12 @@ public final class BackupHistories {
                 .values());
     }
 
+    /** Returns whether a history begins after backup {@code earlierId}, and not after backup {@code laterId}. */
+    static boolean areSeparated(Catalog.Listing listing, String earlierId, String laterId) {
+        return listing.historyStartIds().stream()
+                .anyMatch(id -> id.compareTo(earlierId) > 0 && id.compareTo(laterId) <= 0);
+    }
+
     /** Deletes the starts that no finished or pending backup precedes. */
     void deleteUnneededStarts(Catalog.Listing listing) throws IOException {
         String oldestId = Stream.concat(listing.pendingIds().stream(), listing.backupIds().stream())

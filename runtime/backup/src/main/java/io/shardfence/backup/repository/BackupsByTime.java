@@ -21,15 +21,17 @@ public final class BackupsByTime {
     /**
      * Returns the newest backup whose cut is not after {@code time}. A manifest's time follows its cut by at most a round trip and
      * {@code --max-pause}. Throws {@code rejected} if there is none, if the manifest of a possible choice is damaged, if the choice may
-     * lack rows, or if it depends on a time that is provably wrong.
+     * lack rows, if it depends on a time that is provably wrong, or if another history may have begun by {@code time}.
      */
     public static BackupManifest selectBackup(Catalog catalog, Instant time) throws IOException {
-        List<String> ids = catalog.listBackupIds();
+        Catalog.Listing listing = catalog.listContents();
+        List<String> ids = listing.backupIds();
         for (int index = ids.size() - 1; index >= 0; index--) {
             if (!Catalog.getBeginTime(ids.get(index)).isAfter(time)) {
                 BackupManifest manifest = catalog.readManifest(ids.get(index));
                 if (!Instant.EPOCH.plus(manifest.getTimeUs(), ChronoUnit.MICROS).isAfter(time)) {
                     requirePlausibleTimes(ids, index, time);
+                    requireKnownHistory(listing, index, time);
                     Catalog.requireNoDefect(manifest);
                     return manifest;
                 }
@@ -37,6 +39,33 @@ public final class BackupsByTime {
         }
         throw Failures.createRejected(
                 "no backup was taken at or before " + time + "; `shardfence backup list` shows their times");
+    }
+
+    /**
+     * Throws {@code rejected} if the backup that a time has selected is of another history than {@code baseId}. Their difference would
+     * then have rows that the cluster of {@code baseId} never had.
+     */
+    public static void requireSameHistory(Catalog catalog, String selectedId, String baseId) throws IOException {
+        Catalog.Listing listing = catalog.listContents();
+        if (BackupHistories.areSeparated(listing, selectedId, baseId)
+                || BackupHistories.areSeparated(listing, baseId, selectedId)) {
+            throw Failures.createRejected("--as-of selects backup " + selectedId + ", but the cluster was recreated,"
+                    + " restored or rolled back between that and --since-backup " + baseId
+                    + "; to compare backups of two histories, name both, with --backup and --since-backup");
+        }
+    }
+
+    /** A repository learns of a new history only by its first backup, so the history may have begun at any time after the previous one. */
+    private static void requireKnownHistory(Catalog.Listing listing, int selectedIndex, Instant time) {
+        List<String> ids = listing.backupIds();
+        String selectedId = ids.get(selectedIndex);
+        if (selectedIndex + 1 < ids.size()
+                && BackupHistories.areSeparated(listing, selectedId, ids.get(selectedIndex + 1))) {
+            throw Failures.createRejected("the cluster was recreated, restored or rolled back after the last backup before "
+                    + time + ", so it may not have had the rows of that backup then; choose --backup " + selectedId
+                    + ", the last of its history, or --backup " + ids.get(selectedIndex + 1)
+                    + ", the first of the next, or the backup that was restored");
+        }
     }
 
     /** The ids are in the order of the cuts, so a time is wrong if it lies in the future, or after that of a later backup. */

@@ -1,0 +1,85 @@
+package io.shardfence.backup.repository;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.shardfence.protocol.wire.BackupManifest;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The repository has backups at 100 s and 200 s, and those of a second history at 300 s and 400 s. */
+class BackupsByTimeTest {
+    @TempDir
+    Path directory;
+
+    private Repository repository;
+    private Catalog catalog;
+    private String firstId;
+    private String discardedId;
+    private String restoredId;
+    private String newestId;
+
+    @BeforeEach
+    void addBackups() throws IOException {
+        repository = Repository.openOrCreate(ModelBackups.createAccess(directory), "cluster");
+        catalog = new Catalog(repository);
+        firstId = addManifest(100);
+        discardedId = addManifest(200);
+        restoredId = addManifest(300);
+        new BackupHistories(repository).beginHistory(restoredId);
+        newestId = addManifest(400);
+    }
+
+    @Test
+    void timeBetweenTwoHistoriesSelectsNoBackup() {
+        assertThatThrownBy(() -> selectBackupId(250))
+                .hasMessageContainingAll("--backup " + discardedId, "--backup " + restoredId);
+    }
+
+    @Test
+    void prunedFirstBackupStillSeparatesTheHistories() throws IOException {
+        repository.store.deleteFile(Catalog.MANIFEST_DIRECTORY + "/" + restoredId);
+
+        assertThatThrownBy(() -> selectBackupId(350))
+                .hasMessageContainingAll("--backup " + discardedId, "--backup " + newestId);
+    }
+
+    @Test
+    void timeWithinAHistorySelectsItsBackup() throws IOException {
+        assertThat(selectBackupId(150)).isEqualTo(firstId);
+        assertThat(selectBackupId(350)).isEqualTo(restoredId);
+        assertThat(selectBackupId(450)).isEqualTo(newestId);
+    }
+
+    @Test
+    void baseOfAnotherHistoryIsRefusedInBothDirections() throws IOException {
+        BackupsByTime.requireSameHistory(catalog, firstId, discardedId);
+        BackupsByTime.requireSameHistory(catalog, newestId, restoredId);
+
+        assertThatThrownBy(() -> BackupsByTime.requireSameHistory(catalog, firstId, restoredId))
+                .hasMessageContaining("two histories");
+        assertThatThrownBy(() -> BackupsByTime.requireSameHistory(catalog, newestId, discardedId))
+                .hasMessageContaining("two histories");
+    }
+
+    private String selectBackupId(long timeSeconds) throws IOException {
+        return BackupsByTime.selectBackup(catalog, Instant.ofEpochSecond(timeSeconds)).getBackupId();
+    }
+
+    private String addManifest(long timeSeconds) throws IOException {
+        long timeUs = timeSeconds * 1_000_000;
+        String id = catalog.createBackupId(timeUs);
+        repository.writeRecord(
+                Catalog.MANIFEST_DIRECTORY + "/" + id,
+                BackupManifest.newBuilder()
+                        .setBackupId(id)
+                        .setTimeUs(timeUs)
+                        .setRepositoryId(repository.getAccess().getRepositoryId())
+                        .build());
+        return id;
+    }
+}
