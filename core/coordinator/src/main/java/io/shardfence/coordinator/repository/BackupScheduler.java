@@ -123,6 +123,18 @@ public final class BackupScheduler {
         }
     }
 
+    /** While backups fail, only a prune may free the space that they lack, so one verification in each interval still precedes one. */
+    private boolean isVerificationDue(BackupScheduleState record, Job last) {
+        return record.getPublishTimeUs() > last.getBeginTimeUs()
+                || (context.state().schedule.isVersion9()
+                        && !record.getBackupFailure().isEmpty()
+                        && record.getSchedule().hasRetention()
+                        && !record.getNeedsFullBackup()
+                        && (last.getId().isEmpty()
+                                || context.getNowUs() - last.getBeginTimeUs()
+                                        >= 1_000 * record.getSchedule().getEveryMs()));
+    }
+
     /** As in the nightly script, only a successful verification is followed by a prune. */
     private void beginCheckIfDue(BackupScheduleState record) {
         Job verify = getJob(context.state(), record.getVerifyJob());
@@ -139,7 +151,7 @@ public final class BackupScheduler {
                     record,
                     BeginRepositoryJobCommand.newBuilder()
                             .setPrune(record.getSchedule().getRetention()));
-        } else if (record.getPublishTimeUs() > verify.getBeginTimeUs() && mayRepeat(verify, record.getVerifyRunMs())) {
+        } else if (isVerificationDue(record, verify) && mayRepeat(verify, record.getVerifyRunMs())) {
             beginJob(
                     record,
                     BeginRepositoryJobCommand.newBuilder()

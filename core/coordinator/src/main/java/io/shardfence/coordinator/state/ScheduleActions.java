@@ -129,6 +129,12 @@ public final class ScheduleActions {
         if (job.getFailure().getStatus() != OutcomeStatus.OUTCOME_STATUS_REJECTED
                 || job.getBeginTimeUs() < record.getFullPublishTimeUs()) {
             return false;
+        } else if (isVersion9()
+                && job.getId().equals(record.getVerifyJob())
+                && record.getBackup().isEmpty()
+                && !jobRecord.getState().hasVerify()) {
+            // It has followed a failed first backup, so the repository may have none to verify.
+            return false;
         } else if (List.of(record.getVerifyJob(), record.getMergeJob(), record.getEarlierMergeJob())
                 .contains(job.getId())) {
             return true;
