@@ -1,5 +1,7 @@
 package io.shardfence.cli.backup;
 
+import java.util.Optional;
+import io.shardfence.backup.repository.Catalog;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.backup.BackupSet;
 import io.shardfence.api.backup.Restore;
@@ -147,15 +149,13 @@ public final class RestoreCommand extends ChangeCommand {
     }
 
     private int restoreRepository(AdminClient admin) throws IOException, InterruptedException {
-        try (Repository repository = Repository.open(repositoryOptions.createAllowedAccess(getClusterFile()))) {
-            BackupManifest manifest = repositoryOptions.readManifestForRestore(repository, this::printNotice);
+        try (Repository repository = Repository.open(repositoryOptions.createAllowedAccess(getClusterFile()));
+                ShardfenceClient client = ShardfenceClient.connect(getClusterFile(), getTimeout())) {
+            BackupManifest manifest = selectBackup(admin, client, repository);
             RepositoryRestore source =
                     new RepositoryRestore(createJobs(admin), repository, manifest, unpinned, this::printNotice);
             printNotice("found every file of " + BackupReports.formatBackup(manifest));
-            Restore.Result result;
-            try (ShardfenceClient client = ShardfenceClient.connect(getClusterFile(), getTimeout())) {
-                result = source.restoreBackup(client, getId("restore"));
-            }
+            Restore.Result result = source.restoreBackup(client, getId("restore"));
             Map<String, Object> tree = BackupReports.createResultTree(repository, manifest);
             if (result == Restore.Result.REPLAYED) {
                 return reportResult(result, tree, verb -> verb + " " + BackupReports.formatBackup(manifest));
@@ -166,6 +166,20 @@ public final class RestoreCommand extends ChangeCommand {
                     verb -> verb + " " + BackupReports.formatBackup(manifest) + ": "
                             + BackupReports.formatCounts(source.getCounter()));
         }
+    }
+
+    private BackupManifest selectBackup(AdminClient admin, ShardfenceClient client, Repository repository)
+            throws IOException, InterruptedException {
+        Optional<String> repeatedId = repositoryOptions.selectsBackup()
+                ? Optional.empty()
+                : RepositoryRestore.findRepeatedBackupId(admin, client, repository, findId());
+        if (repeatedId.isEmpty()) {
+            return repositoryOptions.readManifestForRestore(repository, this::printNotice);
+        }
+        printNotice("using backup " + repeatedId.get() + ", because this repeats the cluster's restore of it");
+        BackupManifest manifest = new Catalog(repository).readManifestForRestore(repeatedId.get());
+        BackupReports.warnOfDefect(manifest, this::printNotice);
+        return manifest;
     }
 
     private LoadJobs createJobs(AdminClient admin) {

@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.request;
 
+import io.shardfence.protocol.Histories;
 import io.shardfence.coordinator.context.AdminCall;
 import io.shardfence.coordinator.context.QueryTask;
 import io.shardfence.coordinator.leader.Leader;
@@ -365,6 +366,15 @@ public final class RequestRouter {
     }
 
     private void sendReply(Origin origin, Lane lane, AdminReply.Builder reply) {
+        if (reply.getStatus().hasRestore()) {
+            // Only the nodes know the ancestors, and the restore's pins are named after them.
+            reply.getStatusBuilder()
+                    .clearRecoveredHistoryIds()
+                    .addAllRecoveredHistoryIds(Histories.listAncestorIds(history.getHistory()).stream()
+                            .filter(id -> Histories.isRecoveredFrom(history.getHistory(), id))
+                            .map(Histories::formatId)
+                            .toList());
+        }
         reply.setRequestId(origin.requestId())
                 .setHistoryId(history.getId())
                 .setLeaderNode(local.get().getReplica().getLeader());

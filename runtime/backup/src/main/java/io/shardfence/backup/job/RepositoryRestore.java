@@ -1,5 +1,12 @@
 package io.shardfence.backup.job;
 
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import io.shardfence.protocol.wire.RestoreState;
+import io.shardfence.protocol.wire.RestoreRecord;
+import io.shardfence.protocol.Restores;
+import io.shardfence.api.backup.KeyCounter;
+import io.shardfence.backup.repository.Catalog;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.backup.Restore;
@@ -50,6 +57,30 @@ public final class RepositoryRestore implements RestoreSource {
         knownRepository = admin.getBriefStatus().getClusterId().equals(repository.getClusterId())
                 ? Repositories.describeRepository(Repositories.getLocation(repository.getAccess()))
                 : KnownRepository.getDefaultInstance();
+    }
+
+    /**
+     * Returns the backup of the cluster's latest restore, if a command that names no backup repeats that restore, and {@code repository}
+     * has the backup. The newest one may be another by then. A finished restore is repeated only under its {@code commandId}, or while it
+     * has its pin, which shows that no command has reported its end.
+     */
+    public static Optional<String> findRepeatedBackupId(
+            AdminClient admin, ShardfenceClient client, Repository repository, @Nullable String commandId)
+            throws IOException, InterruptedException {
+        RestoreRecord latest = admin.getBriefStatus().getRestore();
+        if (!Restores.isUnfinished(latest) && latest.getState() != RestoreState.RESTORE_STATE_FINISHED) {
+            return Optional.empty();
+        }
+        Catalog catalog = new Catalog(repository);
+        boolean isPinned = catalog.listPins().stream()
+                .anyMatch(pin -> pin.backupId().equals(latest.getBackup()) && pin.restoreId() == latest.getRestoreId());
+        if (!isPinned && !catalog.listBackupIds().contains(latest.getBackup())) {
+            return Optional.empty();
+        }
+        boolean isRepeated = Restores.isUnfinished(latest)
+                || (commandId != null && Restore.isIdRecorded(admin, commandId))
+                || (isPinned && KeyCounter.hasMoreKeysThan(client, 0));
+        return isRepeated ? Optional.of(latest.getBackup()) : Optional.empty();
     }
 
     /** As {@link Restore#restoreBackup}. The backup stays pinned unless the cluster is known not to need it any longer. */

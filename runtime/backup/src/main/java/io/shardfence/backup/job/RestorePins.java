@@ -1,5 +1,7 @@
 package io.shardfence.backup.job;
 
+import java.util.List;
+import java.util.stream.Stream;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.backup.Failures;
@@ -23,6 +25,8 @@ public final class RestorePins {
     private final Consumer<String> warnings;
     private final long historyId;
     private final String clusterId;
+    /** {@code historyId}, and those of this cluster before recoveries of its coordinators. The original of a clone is not among them. */
+    private final List<Long> ownHistoryIds;
 
     /** The pin that this process has tried to write. Its restore may never have begun. */
     private @Nullable RestorePin writtenPin;
@@ -34,6 +38,9 @@ public final class RestorePins {
         StatusReply status = admin.getBriefStatus();
         historyId = Histories.parseId(status.getHistoryId());
         clusterId = status.getClusterId();
+        ownHistoryIds = Stream.concat(Stream.of(status.getHistoryId()), status.getRecoveredHistoryIdsList().stream())
+                .map(Histories::parseId)
+                .toList();
     }
 
     /** Throws {@code rejected} if a prune may delete the backup, unless the pin cannot be written and {@code acceptsUnpinned} is true. */
@@ -65,9 +72,10 @@ public final class RestorePins {
             RestoreRecord latest = admin.getStatus().getRestore();
             for (RestorePin pin : new Catalog(repository).listPins()) {
                 // A restore that release 0.6.2 began has a pin without an id, and gets its id when it is resumed.
-                boolean isOfLatest = LongStream.of(latest.getRestoreId(), 0)
-                        .anyMatch(restoreId ->
-                                pin.equals(new RestorePin(latest.getBackup(), historyId, clusterId, restoreId)));
+                boolean isOfLatest = pin.backupId().equals(latest.getBackup())
+                        && pin.clusterId().equals(clusterId)
+                        && ownHistoryIds.contains(pin.historyId())
+                        && (pin.restoreId() == latest.getRestoreId() || pin.restoreId() == 0);
                 if (isOfLatest ? !Restores.isUnfinished(latest) : pin.equals(writtenPin)) {
                     pin.deleteFile(repository);
                 }

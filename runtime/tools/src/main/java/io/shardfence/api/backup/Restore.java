@@ -136,7 +136,7 @@ public final class Restore {
         return source.substring(Math.max(0, source.length() - MAX_SOURCE_LENGTH));
     }
 
-    static boolean isIdRecorded(AdminClient admin, String id) {
+    public static boolean isIdRecorded(AdminClient admin, String id) {
         AdminReply reply = admin.sendRequest(AdminRequest.newBuilder()
                 .setOutcome(OutcomeQuery.newBuilder().setId(id))
                 .build());
