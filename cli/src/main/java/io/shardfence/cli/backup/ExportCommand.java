@@ -1,6 +1,5 @@
 package io.shardfence.cli.backup;
 
-import io.shardfence.backup.repository.BackupsByTime;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.backup.ChangeCounter;
 import io.shardfence.api.backup.ClusterExport;
@@ -8,6 +7,7 @@ import io.shardfence.api.backup.RowSelection;
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.backup.repository.BackupExport;
 import io.shardfence.backup.repository.BackupReader;
+import io.shardfence.backup.repository.BackupsByTime;
 import io.shardfence.backup.repository.Catalog;
 import io.shardfence.backup.repository.Repository;
 import io.shardfence.cli.support.ClusterCommand;

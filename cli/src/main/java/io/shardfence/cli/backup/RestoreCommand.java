@@ -1,7 +1,5 @@
 package io.shardfence.cli.backup;
 
-import java.util.Optional;
-import io.shardfence.backup.repository.Catalog;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.backup.BackupSet;
 import io.shardfence.api.backup.Restore;
@@ -11,6 +9,7 @@ import io.shardfence.backup.job.LoadJobs;
 import io.shardfence.backup.job.RepositoryRestore;
 import io.shardfence.backup.job.RestorePins;
 import io.shardfence.backup.job.SnapshotRestore;
+import io.shardfence.backup.repository.Catalog;
 import io.shardfence.backup.repository.Repository;
 import io.shardfence.cli.job.JobWatcher;
 import io.shardfence.cli.support.ChangeCommand;
@@ -24,6 +23,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

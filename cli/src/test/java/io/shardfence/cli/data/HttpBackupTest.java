@@ -9,6 +9,7 @@ import io.shardfence.cli.fixture.HttpResult;
 import io.shardfence.cli.fixture.TestCluster;
 import io.shardfence.fakes.Commands;
 import io.shardfence.protocol.wire.BeginRestoreCommand;
+import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.RestoreStage;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -93,6 +94,12 @@ class HttpBackupTest {
         assertThat(runOperation(source, 409, "/v1/restore", "'id':'e',REPOSITORY")
                         .toString())
                 .contains("not empty");
+        assertThat(source.getAdmin().getJob("c").getKind()).isEqualTo("prune");
+        assertThat(source.getAdmin().getOutcome("c").getOutcome().getStatus())
+                .isEqualTo(OutcomeStatus.OUTCOME_STATUS_OK);
+        assertThat(source.getAdmin().getOutcome("e").getOutcome())
+                .matches(outcome -> outcome.getStatus() == OutcomeStatus.OUTCOME_STATUS_REJECTED)
+                .matches(outcome -> outcome.getReason().contains("not empty"));
         target.getAdmin()
                 .executeCommand(Commands.createRestoreBegin("begin", "lost-backup", 0).toBuilder()
                         .mergeBeginRestore(BeginRestoreCommand.newBuilder()

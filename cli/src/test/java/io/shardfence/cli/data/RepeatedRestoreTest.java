@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.shardfence.api.local.LocalClusterOptions;
 import io.shardfence.cli.fixture.TestCluster;
-import org.apache.commons.io.file.PathUtils;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -38,7 +38,8 @@ class RepeatedRestoreTest {
     @BeforeEach
     void interruptRestore() throws IOException {
         TestRows.writeRows(source, ROWS);
-        backupId = source.runJson(0, "backup", getRepositoryOption()).get("backup").asText();
+        backupId =
+                source.runJson(0, "backup", getRepositoryOption()).get("backup").asText();
         flipBitOfRowFile();
         target.runJson(3, "restore", getRepositoryOption(), "--id=drill");
         flipBitOfRowFile();
@@ -60,7 +61,8 @@ class RepeatedRestoreTest {
         assertThat(runRestore("--id=after-closed-terminal")).isEqualTo("already_restored");
         assertThat(pin).doesNotExist();
 
-        assertThat(target.runJson(3, "restore", getRepositoryOption()).toString()).contains("not empty");
+        assertThat(target.runJson(3, "restore", getRepositoryOption()).toString())
+                .contains("not empty");
     }
 
     @Test
@@ -92,7 +94,8 @@ class RepeatedRestoreTest {
 
     private Path findFile(String subdirectory, String namePrefix) throws IOException {
         try (Stream<Path> paths = Files.walk(directory.resolve(subdirectory))) {
-            return paths.filter(path -> Files.isRegularFile(path) && path.getFileName().toString().startsWith(namePrefix))
+            return paths.filter(path -> Files.isRegularFile(path)
+                            && path.getFileName().toString().startsWith(namePrefix))
                     .findFirst()
                     .orElseThrow();
         }

@@ -51,7 +51,8 @@ class FullRepositoryTest {
             String job = "backup-" + index;
             sendRequest(repository.createRequest(
                     job,
-                    BeginRepositoryJobCommand.newBuilder().setBackup(BackupSpec.newBuilder().setMaxPauseMs(200)),
+                    BeginRepositoryJobCommand.newBuilder()
+                            .setBackup(BackupSpec.newBuilder().setMaxPauseMs(200)),
                     30_000));
             simulation.waitWhile(() -> simulation.readJob(job).hasResult() ? Optional.empty() : Optional.of(job));
         }
@@ -107,9 +108,11 @@ class FullRepositoryTest {
 
         private Scheduler.Cancellable failTask(Outcome failure, BiConsumer<WorkProgress, TaskResult> listener) {
             return cluster.getScheduler()
-                    .schedule(1, () -> listener.accept(
-                            WorkProgress.newBuilder().setComplete(true).build(),
-                            TaskResult.newBuilder().setOutcome(failure).build()));
+                    .schedule(
+                            1,
+                            () -> listener.accept(
+                                    WorkProgress.newBuilder().setComplete(true).build(),
+                                    TaskResult.newBuilder().setOutcome(failure).build()));
         }
     }
 }

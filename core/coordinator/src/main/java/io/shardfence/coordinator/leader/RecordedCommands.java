@@ -15,6 +15,7 @@ import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.AuditRecord;
 import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.CommandReply;
 import io.shardfence.protocol.wire.CoordinatorAction;
 import io.shardfence.protocol.wire.Hold;
 import io.shardfence.protocol.wire.Outcome;
@@ -23,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -103,6 +105,11 @@ final class RecordedCommands {
         String id = query.getRequest().getOutcome().getId();
         AuditRecord record = context.state().findCommand(id);
         if (record == null) {
+            Optional<CommandReply> operation = context.state().operationIds.findReply(id);
+            if (operation.isPresent()) {
+                query.reply(AdminReply.newBuilder().setCommand(operation.get()));
+                return;
+            }
             query.reply(AdminReply.newBuilder()
                     .setError(
                             context.state().isRolledBack()

@@ -112,7 +112,7 @@ public final class QueryHandler {
     }
 
     private AdminReply.Builder findJob(String id) {
-        Job job = context.state().findJob(id);
+        Job job = context.state().findJob(context.state().operationIds.resolveJobId(id));
         if (mayBeOutdated(job)) {
             return createRollbackError();
         }

@@ -1,6 +1,5 @@
 package io.shardfence.coordinator.request;
 
-import io.shardfence.protocol.Histories;
 import io.shardfence.coordinator.context.AdminCall;
 import io.shardfence.coordinator.context.QueryTask;
 import io.shardfence.coordinator.leader.Leader;
@@ -8,6 +7,7 @@ import io.shardfence.coordinator.monitor.NodeLiveness;
 import io.shardfence.coordinator.state.CommandActions;
 import io.shardfence.coordinator.state.CoordinatorProbe;
 import io.shardfence.coordinator.state.Membership;
+import io.shardfence.protocol.Histories;
 import io.shardfence.protocol.NodeHistory;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.Queries;

@@ -53,6 +53,7 @@ public final class ClusterState implements CoordinatorView {
     public final CommandActions commands;
     public final RestoreActions restores;
     public final LoadJobActions loads;
+    public final OperationIds operationIds = new OperationIds(this);
     public final BackupActions backups;
     public final ScheduleActions schedule;
     public final VolumeActions volumes;

@@ -130,11 +130,22 @@ public final class CommandActions {
         if (earlier != null && context.rules.isReplayedWhenRecorded(command)) {
             context.traceEffect(effects -> effects.setReplayed(true));
             return new ActionResult(false, replayCommand(command, earlier));
+        } else if (state.operationIds.isConflicting(command)) {
+            return new ActionResult(false, createConflictReply(command));
         }
         Outcome outcome = action.getInvalidIsFinal() ? runUnlessInvalid(command, action) : runCommand(command, action);
         if (outcome != null && !isDefinite(outcome)) {
             return new ActionResult(false, createUnrecordedReply(command, outcome));
         }
+        AuditRecord record = recordCommand(command, outcome);
+        if (!action.getScheduledJob().isEmpty()) {
+            state.schedule.records.addLastCommand(action.getScheduledJob());
+        }
+        return new ActionResult(true, createReply(record, false));
+    }
+
+    /** The id of {@code command} must be free. {@code outcome} is null while the command drains. */
+    AuditRecord recordCommand(Command command, @Nullable Outcome outcome) {
         AuditRecord record = AuditRecord.newBuilder()
                 .setCommand(command)
                 .setTimeUs(context.timeUs)
@@ -146,10 +157,7 @@ public final class CommandActions {
                     .build();
         }
         records.append(command.getId(), record);
-        if (!action.getScheduledJob().isEmpty()) {
-            state.schedule.records.addLastCommand(action.getScheduledJob());
-        }
-        return new ActionResult(true, createReply(record, false));
+        return record;
     }
 
     void endDrain(String id, Outcome outcome) {
@@ -159,13 +167,17 @@ public final class CommandActions {
         context.listener.onDrainEnded();
     }
 
+    private static CommandReply createConflictReply(Command command) {
+        return createUnrecordedReply(
+                command,
+                Outcomes.createOutcome(
+                        OutcomeStatus.OUTCOME_STATUS_ID_CONFLICT,
+                        "id " + command.getId() + " was used with other arguments"));
+    }
+
     private CommandReply replayCommand(Command command, AuditRecord earlier) {
         if (!hasSameArguments(command, earlier.getCommand())) {
-            return createUnrecordedReply(
-                    command,
-                    Outcomes.createOutcome(
-                            OutcomeStatus.OUTCOME_STATUS_ID_CONFLICT,
-                            "id " + command.getId() + " was used with other arguments"));
+            return createConflictReply(command);
         }
         context.hitProbeIf(
                 command.hasStop() && !state.holds.hasHold(command.getId()), CoordinatorProbe.RELEASED_STOP_REPLAYED);
@@ -237,10 +249,7 @@ public final class CommandActions {
             case RESTORE_VOLUMES -> state.volumes.restoreVolumes(command);
             case RESUME_HISTORY -> state.volumes.resumeHistory();
             case START_SCRUB -> state.startScrub();
-            case BEGIN_BACKUP_OPERATION ->
-                Outcomes.createOk()
-                        .setNodeId(command.getBeginBackupOperation().getNodeId())
-                        .build();
+            case BEGIN_BACKUP_OPERATION -> state.operationIds.beginOperation(command.getBeginBackupOperation());
             case END_BACKUP_OPERATION ->
                 Outcomes.createOk()
                         .setBackupOperationResponse(command.getEndBackupOperation())

@@ -92,7 +92,7 @@ final class JobActions {
     /** Returns the outcome, or null while the abort drains. */
     @Nullable
     Outcome abort(Command command, CoordinatorAction action) {
-        String id = command.getAbort().getJob();
+        String id = state.operationIds.resolveAbortedJobId(command.getAbort().getJob());
         Job job = state.jobs.findJob(id);
         if (job == null) {
             context.tracer.hitProbe(CoordinatorProbe.ABORT_BARS_JOB);
@@ -102,6 +102,7 @@ final class JobActions {
                             + " is not active, and may have committed: the records of old scheduled jobs are deleted")
                     : state.nodes
                             .findAbortRefusal(id)
+                            .or(() -> state.operationIds.findAbortRefusal(id))
                             .orElseGet(() ->
                                     Outcomes.createNotFound("job " + id + " does not exist, and can no longer begin"));
         }
@@ -124,6 +125,14 @@ final class JobActions {
         boolean endsJob = context.rules.endsJobOnAbort(context.timeUs - context.termStartTimeUs);
         Outcome.Builder outcome =
                 Outcomes.createOk().setMovesAborted(active != null && endsJob ? endAsAborted(active, action) : 0);
+        if (active != null
+                && OperationIds.getRestoreId(active.repositoryJob.getCommand())
+                        .equals(command.getAbort().getJob())
+                && !id.equals(command.getAbort().getJob())) {
+            // A repetition of the restore with this id would otherwise commit it after the OK.
+            state.jobs.barJobId(command.getAbort().getJob());
+            state.loads.recordAbortedRestore(active.repositoryJob.getCommand(), command);
+        }
         NodeInfo keptNode = job.hasNode() ? state.membership.findNode(job.getNode()) : null;
         if (keptNode != null && !keptNode.getLeaving()) {
             outcome.setNodeId(keptNode.getId());
@@ -135,7 +144,7 @@ final class JobActions {
     }
 
     Outcome updateJob(UpdateJobCommand update) {
-        String id = update.getJob();
+        String id = state.operationIds.resolveJobId(update.getJob());
         ActiveJob active = state.jobs.findActive(id);
         if (active == null) {
             Job ended = state.jobs.findJob(id);

@@ -105,19 +105,35 @@ public final class LoadJobActions {
     void onJobCommitted(ActiveJob active) {
         BeginRepositoryJobCommand job = active.repositoryJob.getCommand();
         if (job.hasRestore()) {
-            Command.Builder finish =
-                    Command.newBuilder().setId(job.getRestore().getFinishId()).setCaller("job " + active.getId());
-            finish.getFinishRestoreBuilder()
-                    .setVersion(job.getRestore().getRestoreVersion())
-                    .setBackup(state.restores.getRecord().getBackup());
-            if (state.commands.findRecord(finish.getId()) == null) {
-                state.commands.executeCommand(finish.build(), CommandActions.createAction(finish.build()));
+            Command finish = createFinishCommand(job, "job " + active.getId());
+            if (state.commands.findRecord(finish.getId()) == null && !state.operationIds.isConflicting(finish)) {
+                state.commands.executeCommand(finish, CommandActions.createAction(finish));
             } else {
-                state.restores.finishRestore(finish.build());
+                state.restores.finishRestore(finish);
             }
         } else if (job.hasImport()) {
             context.listener.onSettingsChanged();
         }
+    }
+
+    /** Records the outcome of the restore that {@code job} loads, so that a repetition with its id is refused before it sets a fence. */
+    void recordAbortedRestore(BeginRepositoryJobCommand job, Command cause) {
+        Command finish = createFinishCommand(job, cause.getCaller());
+        if (state.commands.findRecord(finish.getId()) == null && !finish.getId().equals(cause.getId())) {
+            state.commands.recordCommand(
+                    finish,
+                    Outcomes.createRejected("restore " + finish.getId()
+                            + " was aborted; resume it with another id, or run `shardfence restore --discard`"));
+        }
+    }
+
+    private Command createFinishCommand(BeginRepositoryJobCommand job, String caller) {
+        Command.Builder finish =
+                Command.newBuilder().setId(job.getRestore().getFinishId()).setCaller(caller);
+        finish.getFinishRestoreBuilder()
+                .setVersion(job.getRestore().getRestoreVersion())
+                .setBackup(state.restores.getRecord().getBackup());
+        return finish.build();
     }
 
     /** Ends the job of a restore whose token a command has replaced. */

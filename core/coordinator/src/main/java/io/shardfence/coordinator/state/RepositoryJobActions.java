@@ -37,6 +37,9 @@ final class RepositoryJobActions {
     Outcome beginJob(Command command, String capacityRefusal) {
         if (state.jobs.isBarred(command.getId())) {
             return JobActions.createBarredOutcome(command.getId());
+        } else if (state.operationIds.isBarredRestore(command.getBeginRepositoryJob())) {
+            state.loads.recordAbortedRestore(command.getBeginRepositoryJob(), command);
+            return JobActions.createBarredOutcome(OperationIds.getRestoreId(command.getBeginRepositoryJob()));
         } else if (state.jobs.listRepositoryJobs().size() >= MAX_ACTIVE_COUNT) {
             return Outcomes.createRetryable(MAX_ACTIVE_COUNT + " repository jobs are already active");
         }

@@ -1,14 +1,8 @@
 package io.shardfence.backup.job;
 
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
-import io.shardfence.protocol.wire.RestoreState;
-import io.shardfence.protocol.wire.RestoreRecord;
-import io.shardfence.protocol.Restores;
-import io.shardfence.api.backup.KeyCounter;
-import io.shardfence.backup.repository.Catalog;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.admin.AdminException;
+import io.shardfence.api.backup.KeyCounter;
 import io.shardfence.api.backup.Restore;
 import io.shardfence.api.backup.RestoreSource;
 import io.shardfence.api.backup.RowCounter;
@@ -16,16 +10,22 @@ import io.shardfence.api.backup.SnapshotReader.RowConsumer;
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.backup.load.TableSizeEstimator;
 import io.shardfence.backup.repository.BackupReader;
+import io.shardfence.backup.repository.Catalog;
 import io.shardfence.backup.repository.FileCheck;
 import io.shardfence.backup.repository.Repository;
 import io.shardfence.protocol.Repositories;
+import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.wire.BackupManifest;
 import io.shardfence.protocol.wire.JobResult;
 import io.shardfence.protocol.wire.KnownRepository;
 import io.shardfence.protocol.wire.LoadSpec;
 import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.RestoreRecord;
+import io.shardfence.protocol.wire.RestoreState;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A backup in a repository, which the servers read by themselves. */
 public final class RepositoryRestore implements RestoreSource {

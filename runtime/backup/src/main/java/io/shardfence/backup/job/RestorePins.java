@@ -1,7 +1,5 @@
 package io.shardfence.backup.job;
 
-import java.util.List;
-import java.util.stream.Stream;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.backup.Failures;
@@ -14,8 +12,9 @@ import io.shardfence.protocol.wire.BackupManifest;
 import io.shardfence.protocol.wire.RestoreRecord;
 import io.shardfence.protocol.wire.StatusReply;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The pins that one cluster has in one repository. See journal/bugs/nights-4.md. */

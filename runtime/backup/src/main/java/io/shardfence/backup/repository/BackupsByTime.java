@@ -61,10 +61,12 @@ public final class BackupsByTime {
         String selectedId = ids.get(selectedIndex);
         if (selectedIndex + 1 < ids.size()
                 && BackupHistories.areSeparated(listing, selectedId, ids.get(selectedIndex + 1))) {
-            throw Failures.createRejected("the cluster was recreated, restored or rolled back after the last backup before "
-                    + time + ", so it may not have had the rows of that backup then; choose --backup " + selectedId
-                    + ", the last of its history, or --backup " + ids.get(selectedIndex + 1)
-                    + ", the first of the next, or the backup that was restored");
+            throw Failures.createRejected(
+                    "the cluster was recreated, restored or rolled back after the last backup before "
+                            + time + ", so it may not have had the rows of that backup then; choose --backup "
+                            + selectedId
+                            + ", the last of its history, or --backup " + ids.get(selectedIndex + 1)
+                            + ", the first of the next, or the backup that was restored");
         }
     }
 

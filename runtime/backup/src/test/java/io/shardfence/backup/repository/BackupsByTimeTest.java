@@ -67,7 +67,8 @@ class BackupsByTimeTest {
     }
 
     private String selectBackupId(long timeSeconds) throws IOException {
-        return BackupsByTime.selectBackup(catalog, Instant.ofEpochSecond(timeSeconds)).getBackupId();
+        return BackupsByTime.selectBackup(catalog, Instant.ofEpochSecond(timeSeconds))
+                .getBackupId();
     }
 
     private String addManifest(long timeSeconds) throws IOException {

@@ -6,11 +6,13 @@ import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_RETRYABLE
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.shardfence.config.ClusterFile;
+import io.shardfence.coordinator.state.OperationIds;
 import io.shardfence.httpapi.BackupOperation;
 import io.shardfence.httpapi.InvalidInputException;
 import io.shardfence.httpapi.ProtoBinder;
 import io.shardfence.httpapi.RequestFields;
 import io.shardfence.httpapi.SelectorFields;
+import io.shardfence.protocol.BackupOperationIds;
 import io.shardfence.protocol.wire.BackupOperationRequest;
 import io.shardfence.protocol.wire.BeginBackupOperationRecord;
 import java.util.LinkedHashMap;
@@ -94,7 +96,7 @@ final class BackupHandlers {
             if (task.hasStarted().get()) {
                 return completedFuture(Response.createError(OUTCOME_STATUS_ID_CONFLICT, ID_CONFLICT_REASON));
             } else if (!task.response().isDone()) {
-                return completedFuture(createRunningResponse());
+                return completedFuture(createRunningResponse(task.operation()));
             }
             // Only the coordinators know which arguments came first.
             tasksById.remove(parsed.getId());
@@ -119,7 +121,7 @@ final class BackupHandlers {
         return task.response()
                 .copy()
                 .completeOnTimeout(
-                        createRunningResponse(),
+                        createRunningResponse(record),
                         RequestTimeouts.getTimeoutMs(parsed.getTimeoutMs(), true),
                         TimeUnit.MILLISECONDS);
     }
@@ -148,10 +150,13 @@ final class BackupHandlers {
                                         : completedFuture(Response.createError(OUTCOME_STATUS_INVALID, nodeError))));
     }
 
-    private static Response createRunningResponse() {
+    private static Response createRunningResponse(BeginBackupOperationRecord operation) {
+        String job = OperationIds.JOB_PATHS.contains(operation.getPath())
+                ? " as job " + BackupOperationIds.getJobId(operation.getId())
+                : "";
         return Response.createError(
                 OUTCOME_STATUS_RETRYABLE,
-                "the operation is running, or waits for the coordinators; send the same request again");
+                "the operation is running" + job + ", or waits for the coordinators; send the same request again");
     }
 
     private static void checkFields(BackupOperation operation, Map<String, @Nullable Object> fields) {

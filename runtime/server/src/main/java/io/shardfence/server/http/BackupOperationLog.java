@@ -3,6 +3,7 @@ package io.shardfence.server.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shardfence.httpapi.Json;
+import io.shardfence.protocol.BackupOperationIds;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
@@ -13,11 +14,8 @@ import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -25,14 +23,11 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 
 /** Runs each backup operation at most once in the cluster, by recording its id and its response at the coordinators. */
 final class BackupOperationLog {
     /** A command may have 256 KiB. */
     private static final int MAX_RECORDED_BODY_BYTES = 192 << 10;
-
-    private static final Pattern SHORT_ID = Pattern.compile("[A-Za-z0-9._:-]{1,100}");
 
     private final int nodeId;
     private final Executor eventLoop;
@@ -64,7 +59,7 @@ final class BackupOperationLog {
         return BeginBackupOperationRecord.newBuilder()
                 .setId(id)
                 .setPath(path)
-                .setArgumentsDigest(computeDigest(Json.formatText(sortedArguments)))
+                .setArgumentsDigest(BackupOperationIds.computeDigest(Json.formatText(sortedArguments)))
                 .build();
     }
 
@@ -80,27 +75,69 @@ final class BackupOperationLog {
                 .thenComposeAsync(unused -> beginOperation(begin, runner), eventLoop);
     }
 
-    /** As {@link #runOnce}, for a command that is safe to repeat: every node that finds no recorded response runs it, and the first one counts. */
+    /**
+     * As {@link #runOnce}, for a command that is safe to repeat: every node that finds no recorded response runs it, and the first
+     * response that describes the operation counts. See {@link #recordJobResponse}.
+     */
     CompletableFuture<Response> runUntilRecorded(
             BeginBackupOperationRecord operation, String caller, Supplier<CompletableFuture<Response>> runner) {
         Command begin = createBegin(operation, caller);
         Command end = createEmptyEnd(begin);
-        Supplier<CompletableFuture<Response>> recordingRunner =
-                () -> runner.get().thenCompose(response -> recordResponse(end, response));
+        Supplier<CompletableFuture<Response>> recordingRunner = () -> runner.get()
+                .thenComposeAsync(
+                        response -> recordJobResponse(end, BackupOperationIds.getJobId(operation.getId()), response),
+                        eventLoop);
         return sendCommand(begin)
                 .thenCompose(reply -> Outcomes.getOutcome(reply).getStatus() == OutcomeStatus.OUTCOME_STATUS_OK
                         ? findRecordedResponse(end, recordingRunner)
                         : CompletableFuture.completedFuture(createRefusal(Outcomes.getOutcome(reply))));
     }
 
-    /** The ids of these routes are separate from those of commands, and may be longer. */
-    static String getJobId(String operationId) {
-        return SHORT_ID.matcher(operationId).matches() ? "http-" + operationId : "http+" + computeDigest(operationId);
+    /**
+     * A failure may be only this node's, such as a missing key or an expired password, while another node submits the job. So it is first
+     * recorded under {@code jobId}, which no job can then use. If the job has that id already, the job decides the response.
+     */
+    private CompletableFuture<Response> recordJobResponse(Command end, String jobId, Response response) {
+        if (response.status() == 200) {
+            return recordResponse(end, response);
+        }
+        return sendCommand(createEnd(end.toBuilder().setId(jobId).build(), response))
+                .thenCompose(reply -> Outcomes.getOutcome(reply).getStatus() == OutcomeStatus.OUTCOME_STATUS_ID_CONFLICT
+                        ? resolveFailure(jobId, response)
+                        : CompletableFuture.completedFuture(response))
+                .thenCompose(resolved -> resolved.status() == 503
+                        ? CompletableFuture.completedFuture(resolved)
+                        : recordResponse(end, resolved));
+    }
+
+    /** Returns the response of an operation whose command is recorded under {@code jobId}, although it ended here with {@code failure}. */
+    private CompletableFuture<Response> resolveFailure(String jobId, Response failure) {
+        AdminRequest.Builder outcomeQuery = AdminRequest.newBuilder();
+        outcomeQuery.getOutcomeBuilder().setId(jobId);
+        AdminRequest.Builder jobQuery = AdminRequest.newBuilder();
+        jobQuery.getJobBuilder().setJob(jobId);
+        return outbox.sendUntilAnswered(outcomeQuery.build()).thenCompose(recorded -> {
+            Outcome outcome = Outcomes.getOutcome(recorded);
+            if (outcome.hasBackupOperationResponse()) {
+                return CompletableFuture.completedFuture(decodeResponse(outcome.getBackupOperationResponse()));
+            } else if (outcome.getStatus() != OutcomeStatus.OUTCOME_STATUS_OK) {
+                return CompletableFuture.completedFuture(BackupResponses.createFailure(outcome));
+            }
+            return outbox.sendUntilAnswered(jobQuery.build())
+                    .thenApply(reply -> reply.hasJob()
+                            ? BackupResponses.describeJob(reply.getJob(), failure)
+                            : BackupResponses.describeSchedule(recorded.getCommand(), failure));
+        });
+    }
+
+    private static Response decodeResponse(BackupOperationResponse recorded) {
+        return Response.create(
+                recorded.getHttpStatus(), "application/json", recorded.getBody().getBytes(UTF_8));
     }
 
     private Command createBegin(BeginBackupOperationRecord operation, String caller) {
         return Command.newBuilder()
-                .setId(getCommandId(operation))
+                .setId(BackupOperationIds.getBeginId(operation.getId()))
                 .setCaller(caller)
                 .setInvocation(ThreadLocalRandom.current().nextLong())
                 .setBeginBackupOperation(operation.toBuilder().setNodeId(nodeId))
@@ -109,7 +146,8 @@ final class BackupOperationLog {
 
     private static Command createEmptyEnd(Command begin) {
         return Command.newBuilder()
-                .setId(begin.getId() + "-end")
+                .setId(BackupOperationIds.getEndId(
+                        begin.getBeginBackupOperation().getId()))
                 .setCaller(begin.getCaller())
                 .build();
     }
@@ -125,13 +163,9 @@ final class BackupOperationLog {
     /** Completes with whether any node has begun an operation with the id of {@code operation}. */
     CompletableFuture<Boolean> isRecorded(BeginBackupOperationRecord operation) {
         AdminRequest.Builder query = AdminRequest.newBuilder();
-        query.getOutcomeBuilder().setId(getCommandId(operation));
+        query.getOutcomeBuilder().setId(BackupOperationIds.getBeginId(operation.getId()));
         return outbox.sendUntilAnswered(query.build())
                 .thenApply(reply -> Outcomes.getOutcome(reply).getStatus() == OutcomeStatus.OUTCOME_STATUS_OK);
-    }
-
-    private static String getCommandId(BeginBackupOperationRecord operation) {
-        return "backup-operation-" + computeDigest(operation.getId());
     }
 
     private CompletableFuture<?> recoverCommand(Command command) {
@@ -165,11 +199,7 @@ final class BackupOperationLog {
         return outbox.sendUntilAnswered(query.build()).thenCompose(reply -> {
             Outcome outcome = Outcomes.getOutcome(reply);
             if (outcome.hasBackupOperationResponse()) {
-                BackupOperationResponse recorded = outcome.getBackupOperationResponse();
-                return CompletableFuture.completedFuture(Response.create(
-                        recorded.getHttpStatus(),
-                        "application/json",
-                        recorded.getBody().getBytes(UTF_8)));
+                return CompletableFuture.completedFuture(decodeResponse(outcome.getBackupOperationResponse()));
             }
             return fallback.get();
         });
@@ -271,14 +301,6 @@ final class BackupOperationLog {
     }
 
     private static Response createInterruptedResponse() {
-        return BackupProcess.createUnknownOutcome("the node that ran it has restarted or left the cluster");
-    }
-
-    private static String computeDigest(String text) {
-        try {
-            return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(text.getBytes(UTF_8)));
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException(e);
-        }
+        return BackupResponses.createUnknownOutcome("the node that ran it has restarted or left the cluster");
     }
 }

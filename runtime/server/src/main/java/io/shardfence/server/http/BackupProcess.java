@@ -7,10 +7,10 @@ import io.shardfence.config.ClusterFile;
 import io.shardfence.config.ConfigException;
 import io.shardfence.config.Credentials;
 import io.shardfence.httpapi.BackupOperation;
-import io.shardfence.httpapi.HttpApi;
 import io.shardfence.httpapi.InvalidInputException;
 import io.shardfence.httpapi.Json;
 import io.shardfence.httpapi.ProtoBinder;
+import io.shardfence.protocol.BackupOperationIds;
 import io.shardfence.protocol.wire.BackupOperationRequest;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
@@ -84,7 +84,7 @@ record BackupProcess(
             }
         }
         if (operation.isJob()) {
-            arguments.add("--id=" + BackupOperationLog.getJobId(request.getId()));
+            arguments.add("--id=" + BackupOperationIds.getJobId(request.getId()));
         }
         if (operation == BackupOperation.IMPORT) {
             arguments.add(
@@ -116,7 +116,8 @@ record BackupProcess(
                 ? leaseFactory
                         .get()
                         .runCommand(command)
-                        .orElseGet(() -> createUnknownOutcome("the coordinators do not confirm this node as a member"))
+                        .orElseGet(() -> BackupResponses.createUnknownOutcome(
+                                "the coordinators do not confirm this node as a member"))
                 : command.get();
     }
 
@@ -149,30 +150,16 @@ record BackupProcess(
         try {
             tree = Json.parseObject(output);
         } catch (InvalidInputException e) {
-            return createUnknownOutcome("the command exited with code " + exitCode + " and no result");
+            return BackupResponses.createUnknownOutcome("the command exited with code " + exitCode + " and no result");
         }
         if (exitCode == 0) {
             return Response.createJson(200, tree);
         } else if (tree.get("outcome") instanceof Map<?, ?> fields) {
-            Outcome.Builder outcome = ProtoBinder.STRICT.bindFields(fields, Outcome.newBuilder());
-            return switch (outcome.getStatus()) {
-                case OUTCOME_STATUS_RETRYABLE -> createUnknownOutcome(outcome.getReason());
-                // `invalid` would say that nothing was recorded, but the id is used.
-                case OUTCOME_STATUS_INVALID ->
-                    Response.createError(OutcomeStatus.OUTCOME_STATUS_REJECTED, outcome.getReason());
-                default -> Response.createJson(HttpApi.getHttpStatus(outcome.getStatus()), tree);
-            };
+            Outcome outcome =
+                    ProtoBinder.STRICT.bindFields(fields, Outcome.newBuilder()).build();
+            return BackupResponses.createFailure(outcome, tree);
         }
-        return createUnknownOutcome(String.valueOf(tree.get("error")));
-    }
-
-    /** The HTTP status is not 503, because that makes the caller poll. */
-    static Response createUnknownOutcome(String reason) {
-        return Response.createError(
-                409,
-                OutcomeStatus.OUTCOME_STATUS_RETRYABLE,
-                "the operation has ended, perhaps after taking effect in part or in full, and a new id repeats it: "
-                        + reason);
+        return BackupResponses.createUnknownOutcome(String.valueOf(tree.get("error")));
     }
 
     private static Path resolveFile(String directory, String field, String name) {
