@@ -30,5 +30,23 @@ With table format 6 the original script gets checksum errors, and loses no row. 
 
 **Cost.** The old stores take their space for the duration of a comparison, unless space is short. Two overlapping rebuilds of one shard leave a directory for the operator, even if no row was wrong.
 
-**Not fixed.** If both other replicas are replaced before any comparison has seen the difference, the row reads as "not found": nothing tells that replica from a right one. The old stores then remain only if whole stores were replaced, on a disk with room for both.
-The rebuild of a single replica keeps nothing. That takes a fault that no checksum shows, and two more within one comparison.
+## Rebuilds in place
+
+The first fix covered only replaced stores. The rebuild of a single replica, after a damaged block or a long absence, still deleted its rows at once, so two of them destroyed the last copy.
+
+A voter now links its table files into `discarded/` before it deletes the rows, as a diverged replica does into `diverged/`. The rule above then deletes or archives them. No message or replicated state changes, and 0.7.0 deletes that directory too.
+
+| Other option | Why not |
+|---|---|
+| Keep the rows only on the last independent replica | Only the leader knows the members' origins, and any member can be the source. |
+| Keep them in shards of two replicas too | Every rebuild there leaves one origin, so each long absence would leave a copy of the server for the operator. |
+
+**Cost.** Each rebuild in place stops its node's writer thread for one flush and one checkpoint; that was not measured. The old files take their space until all of the node's replicas are compared.
+
+**Tests.** `rowsThatTwoRebuildsInPlaceDiscardAreArchived` and `rowsThatARebuildInPlaceDiscardsStayUntilItsComparison` fail without it. [datapath-2](datapath-2.md) closed two more ways to delete `discarded/` early.
+
+## Not fixed
+
+If both other replicas are replaced before any comparison has seen the difference, the row reads as "not found": nothing tells that replica from a right one. The first of those tests has this as an expected failure.
+By reading, the same holds after a comparison if no server could save the range, because no file then keeps the dispute open.
+The row then remains in `damaged-TIME/`, unless the disks lacked room for a second copy, or the replica left its server before its comparison. All this takes a fault that no checksum shows, and two more within one comparison.

@@ -20,6 +20,8 @@ The same delay arises without a stall, when a connection does not read because i
 Before, a stream with a byte to withhold had no errors. On loopback, the proof for a client that waits for its replies takes 115 ms instead of 10 ms, in the second after a stall.
 
 **What remains.** A half-close behind input that the router has no memory to read, if it has not stalled. A full close is covered there.
+`DelayedCloseTest.backlogThatTheRouterHasNoMemoryToReadIsNotConfirmed` shows it, and is expected to fail. The third option above was tried: it makes that assertion hold, and the other 352 tests of the package pass.
+It stays rejected. By calculation, a pipeline of small writes on a router that uses a quarter of its memory would fail for minutes after each failover, one window per timeout, until it has delivered 8 MiB.
 
 **Tests.** `DelayedCloseTest`. Two tests of `CloseDetectorTest` relied on the proof that lost writes. `streamThatNeededAProofBeforeALagLosesNoWrite` now requires that no such write runs, and keeps its old assertion as an expected failure of marker-2.
 `streamThatHasMissedAProofKeepsAProbeUntilItEnds` first streams past the delayed close, and has the same assertions.

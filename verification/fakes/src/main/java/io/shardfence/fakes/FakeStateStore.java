@@ -277,10 +277,20 @@ public final class FakeStateStore implements StateStore {
 
     @Override
     public void archiveRange(KeyRange range, String name) {
+        requireCommitBeforeArchive();
+        disk.getArchiveNames().add(name);
+    }
+
+    @Override
+    public void retainRange(KeyRange range, String name) {
+        requireCommitBeforeArchive();
+        disk.setHasDiscardedStores(true);
+    }
+
+    private void requireCommitBeforeArchive() {
         if (uncommittedByteCount > 0) {
             throw new IllegalStateException("an archive follows " + uncommittedByteCount + " uncommitted bytes");
         }
-        disk.getArchiveNames().add(name);
     }
 
     @Override

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shardfence.checker.OperationType;
 import io.shardfence.client.DataResult;
 import io.shardfence.fakes.FakeNetwork;
+import io.shardfence.fakes.KnownBugs;
+import io.shardfence.protocol.env.DiskUsage;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.StartScrubCommand;
@@ -111,6 +113,60 @@ class SuccessiveRebuildsTest extends WrongRowScenario {
                     "the stores are deleted", () -> !follower.getDisk().hasDiscardedStores());
             assertThat(follower.getDisk().hasArchivedDiscardedStores()).isFalse();
         }
+    }
+
+    @Test
+    void rowsThatTwoRebuildsInPlaceDiscardAreArchived() {
+        startCluster();
+        injectFault(source, Fault.MISSING, 17);
+        FakeNetwork.MessageFilter filter = dropComparisonRequests();
+        followers.forEach(this::rebuildInPlace);
+
+        cluster.getNetwork().removeFilter(filter);
+
+        simulation.waitUntil(
+                "both followers have archived their rows",
+                () -> followers.stream().allMatch(node -> node.getDisk().hasArchivedDiscardedStores()));
+        List<DataResult> results = simulation.runOperations(OperationType.GET, simulation.getAllKeys());
+        KnownBugs.expectFailure(
+                "known-1",
+                () -> assertThat(results).noneMatch(result -> result.status() == DataResult.Status.NO_MATCH));
+    }
+
+    @Test
+    void rowsThatARebuildInPlaceDiscardsStayUntilItsComparison() {
+        startCluster();
+        SimulatedNode follower = followers.get(0);
+        FakeNetwork.MessageFilter filter = dropComparisonRequests();
+        rebuildInPlace(follower);
+        simulation.getScheduler().runFor(10_000);
+        assertThat(follower.getDisk().hasDiscardedStores()).isTrue();
+
+        cluster.getNetwork().removeFilter(filter);
+
+        simulation.waitUntil("the rows are deleted", () -> !follower.getDisk().hasDiscardedStores());
+        assertThat(follower.getDisk().hasArchivedDiscardedStores()).isFalse();
+    }
+
+    @Test
+    void rebuildWithoutRoomForASecondCopyKeepsNoRows() {
+        startCluster();
+        SimulatedNode follower = followers.get(0);
+        // It stands for the rows of other shards, so that the free space suffices for the rebuild itself.
+        follower.getStateStore().put(new byte[] {Byte.MAX_VALUE}, new byte[1 << 20]);
+        simulation.runOperations(OperationType.SET, simulation.getAllKeys());
+        simulation.waitUntil(
+                "the store is flushed",
+                () -> follower.getStateStore().getDiskUsage().liveTableBytes() > 1 << 20);
+        DiskUsage usage = follower.getStateStore().getDiskUsage();
+        long usedBytes = usage.capacityBytes() - usage.freeBytes();
+        // The margin is an eighth of the capacity.
+        follower.getDisk().setCapacity((usedBytes + 3 * usage.liveTableBytes() / 2) * 8 / 7);
+        dropComparisonRequests();
+
+        rebuildInPlace(follower);
+
+        assertThat(follower.getDisk().hasDiscardedStores()).isFalse();
     }
 
     private void startCluster() {

@@ -37,6 +37,9 @@ public interface StateStore extends KeyValueStore {
      */
     void archiveRange(KeyRange range, String name);
 
+    /** As {@link #archiveRange}, but the rows count among the {@link DamagedStores#deleteDiscardedStores discarded stores}. */
+    void retainRange(KeyRange range, String name);
+
     /**
      * As {@link #ingestTables}, for {@link StoreFiles.Export#base} files of another store. It fails while this store has any trace of a key
      * in a file's range, or is compacting there. The store removes the traces of deleted keys by itself, so a later call may succeed.

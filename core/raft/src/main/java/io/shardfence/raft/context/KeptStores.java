@@ -16,6 +16,9 @@ public interface KeptStores {
     /** An override or a restore of volumes has made {@code group} go on without this node, so its log may never reach the kept commit. */
     void abandonCommit(int group);
 
+    /** The rows of a replica that is being rebuilt have joined the discarded stores. */
+    void onRowsRetained();
+
     /** Leaves the deletion of the discarded stores, if there are any, to an operator. */
     void archiveDiscardedStores();
 }

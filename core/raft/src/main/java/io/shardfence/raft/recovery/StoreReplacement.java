@@ -118,6 +118,11 @@ public final class StoreReplacement implements KeptStores {
     }
 
     @Override
+    public void onRowsRetained() {
+        mayHaveDiscardedStores = true;
+    }
+
+    @Override
     public void archiveDiscardedStores() {
         if (phase == Phase.NO_KEPT_STORES && mayHaveDiscardedStores) {
             mayHaveDiscardedStores = false;

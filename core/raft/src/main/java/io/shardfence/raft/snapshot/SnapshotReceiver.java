@@ -1,6 +1,7 @@
 package io.shardfence.raft.snapshot;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.protocol.env.DiskUsage;
 import io.shardfence.protocol.wire.RaftRebuild;
 import io.shardfence.protocol.wire.RaftSnapshotOpen;
 import io.shardfence.protocol.wire.RaftSnapshotReply;
@@ -10,6 +11,7 @@ import io.shardfence.protocol.wire.RebuildStatus;
 import io.shardfence.protocol.wire.RebuildWait;
 import io.shardfence.raft.RaftProbe;
 import io.shardfence.raft.context.HostContext;
+import io.shardfence.raft.context.KeptStores;
 import io.shardfence.raft.log.StorageFormat;
 import io.shardfence.raft.replication.Applier;
 import io.shardfence.raft.replication.RebuildProgress;
@@ -22,13 +24,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Rebuilds a replica from a member's snapshot. The old state is discarded first, so the disk never holds both, and only for
+ * Rebuilds a replica from a member's snapshot. The old state is discarded first, so the disk need not hold both, and only for
  * a later one that is durable on that member. The log goes on from the snapshot's index while the rows arrive, so no other
  * replica has to keep it. See journal/decisions/rebuild-by-tables.md.
  */
 public final class SnapshotReceiver implements RebuildProgress {
     /** A pause or a burst of writes can outrun one transfer, which is no reason to slow the writes during the next. */
     private static final int MAX_UNTHROTTLED_TRANSFER_COUNT = 2;
+
+    /** A copy is compared with a replica other than its source. With fewer voters every rebuild would leave an archive. */
+    private static final int MIN_COMPARED_VOTER_COUNT = 3;
 
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotReceiver.class);
     private static final int MAX_ACTIVE_GROUPS_PER_HOST = 8;
@@ -410,9 +415,37 @@ public final class SnapshotReceiver implements RebuildProgress {
         missingIndex = Math.min(missingIndex, index);
         // A salvage must not take the rows of a lost history.
         boolean retainsRows = record.getDeferred() && !group.getDivergence().isConfirmed();
+        if (!record.getDeferred()) {
+            retainRowsUntilComparison(offer);
+        }
         replacingLog = group.getApplier().discardState(offer.getState(), retainsRows);
         group.getApplier().saveRecord(record);
         runWhenFlushed(this::onStateDiscarded);
+    }
+
+    /**
+     * The source may lack a row, and so may every other replica if it was rebuilt from that source too. So a voter's old rows stay
+     * among the discarded stores if the disk has room for a second copy of all its rows. See journal/bugs/known-1.md.
+     */
+    private void retainRowsUntilComparison(RaftSnapshotReply offer) {
+        KeptStores keptStores = host.keptStores;
+        DiskUsage usage = host.stateStore.getDiskUsage();
+        if (keptStores == null
+                || offer.getRowByteCount() == 0
+                || !group.getApplier().hasStoredRows()
+                // Those rows are archived already.
+                || group.getDivergence().isConfirmed()
+                || group.getVoters().size() < MIN_COMPARED_VOTER_COUNT
+                || !group.getVoters().contains(host.nodeId)
+                || usage.freeBytes() - usage.getMarginBytes()
+                        < 2 * Math.max(usage.liveTableBytes(), offer.getRowByteCount())) {
+            return;
+        }
+        host.flusher.commitBatch();
+        host.stateStore.retainRange(
+                StorageFormat.getGroupRange(group.getId()),
+                "group-" + group.getId() + "-" + group.getApplier().getAppliedIndex());
+        host.flusher.request(keptStores::onRowsRetained);
     }
 
     private void onStateDiscarded() {

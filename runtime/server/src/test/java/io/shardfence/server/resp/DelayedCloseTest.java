@@ -3,6 +3,7 @@ package io.shardfence.server.resp;
 import static io.shardfence.server.resp.TestConnection.encodeCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardfence.fakes.KnownBugs;
 import io.shardfence.transport.MemoryBudget;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -60,6 +61,23 @@ class DelayedCloseTest {
         sendBursts(12_500, 1, 2_000_000);
 
         assertThat(keyspace.getPendingCount()).isZero();
+    }
+
+    /** The client has half-closed, so its socket accepts the probe, and its close waits behind input that the router does not read. */
+    @Test
+    void backlogThatTheRouterHasNoMemoryToReadIsNotConfirmed() {
+        connection.budget.openAccount(() -> {}, () -> {}).addBytes(connection.budget.getLimitBytes() / 4);
+        // The GET stands for an operation on a shard without a quorum, and fills the window with the writes behind it.
+        connection.sendBytes(
+                "GET other\n" + encodeCommand("SET", "other", "v").repeat(2_000) + RECEIVE_BUFFER.repeat(40));
+        connection.runLoop(LoopMonitor.MIN_LAG_MS + 50);
+        connection.readReplies();
+
+        connection.runLoop(200);
+
+        assertThat(connection.channel.config().isAutoRead()).isFalse();
+        KnownBugs.expectFailure(
+                "known-2", () -> assertThat(keyspace.getPendingCount()).isZero());
     }
 
     /** A busy connection is never silent, but no backlog arrives this slowly. */

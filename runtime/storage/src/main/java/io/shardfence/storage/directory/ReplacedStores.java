@@ -34,11 +34,13 @@ public final class ReplacedStores {
     private final Path directory;
     private final Path keptPath;
     private final Path discardedPath;
+    private final Path deletingPath;
 
     ReplacedStores(Path directory) {
         this.directory = directory;
         keptPath = directory.resolve("damaged");
         discardedPath = directory.resolve("discarded");
+        deletingPath = directory.resolve("discarded.deleting");
     }
 
     public Path getKeptPath() {
@@ -99,14 +101,18 @@ public final class ReplacedStores {
         deleteDiscardedStoresIfSpaceIsShort();
     }
 
+    /** It renames them first, because the rebuild of another replica may add its rows while the files are deleted. */
     public synchronized void deleteDiscardedStores() throws IOException {
-        DurableFiles.deleteDirectory(discardedPath);
+        DurableFiles.deleteDirectory(deletingPath);
+        renameIfPresent(discardedPath, deletingPath);
+        DurableFiles.deleteDirectory(deletingPath);
     }
 
     /** Must precede the opening of the stores. Returns whether it has replaced them. */
     boolean completeRequests() throws IOException {
         boolean replacesStores =
                 Files.exists(directory.resolve(KEEP_REQUEST)) || Files.exists(directory.resolve(DELETE_REQUEST));
+        DurableFiles.deleteDirectory(deletingPath);
         restoreStores(directory.resolve(RESTORE_REQUEST));
         moveStores(directory.resolve(KEEP_REQUEST), keptPath);
         moveStores(directory.resolve(DELETE_REQUEST), chooseDiscardedPath());
@@ -138,7 +144,12 @@ public final class ReplacedStores {
     }
 
     private Path archiveStores(Path stores) throws IOException {
-        Path archive = directory.resolve(ARCHIVE_NAME.format(Instant.now()));
+        // Two shards can have their rows archived within one second.
+        Path archive = Stream.iterate(Instant.now(), time -> time.plusSeconds(1))
+                .map(time -> directory.resolve(ARCHIVE_NAME.format(time)))
+                .filter(path -> !Files.exists(path))
+                .findFirst()
+                .orElseThrow();
         renameIfPresent(stores, archive);
         return archive;
     }

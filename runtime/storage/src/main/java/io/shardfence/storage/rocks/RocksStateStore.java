@@ -317,9 +317,18 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
 
     @Override
     public void archiveRange(KeyRange range, String name) {
+        createArchive(range, Path.of("diverged", name));
+    }
+
+    @Override
+    public void retainRange(KeyRange range, String name) {
+        createArchive(range, Path.of("discarded", name));
+    }
+
+    private void createArchive(KeyRange range, Path relativePath) {
         threads.writer.submit(() -> {
             flusher.flushAndWait();
-            checkpoints.createArchive(range, name);
+            checkpoints.createArchive(range, relativePath);
         });
     }
 

@@ -66,13 +66,13 @@ public final class Checkpoints {
         runAfterLinking(() -> completeCheckpoint(directory, range, label));
     }
 
-    /** As {@link #createCheckpoint}, but beside the store, where nothing deletes it. It returns once the files are durable. */
-    public void createArchive(KeyRange range, String name) {
-        Path directory = context.database().directory.resolveSibling("diverged").resolve(name);
+    /** As {@link #createCheckpoint}, but beside the store, which never deletes it. It returns once the files are durable. */
+    public void createArchive(KeyRange range, Path relativePath) {
+        Path directory = context.database().directory.resolveSibling(relativePath);
         if (!Files.exists(directory)) {
             runOrLog("create", directory, () -> {
                 new CheckpointBuilder(context.database()).writeCheckpoint(directory, range);
-                LOG.warn("the discarded rows stay in {} until an operator deletes it", directory);
+                LOG.info("the discarded rows stay in {}", directory);
             });
         }
     }

@@ -88,6 +88,22 @@ class CheckpointsTest {
     }
 
     @Test
+    void retainedRowsAreAmongTheDiscardedStores() throws Exception {
+        driver.store.commit();
+
+        driver.store.retainRange(RANGE, "name");
+        driver.deleteRange(RANGE);
+        driver.flush();
+
+        try (RocksDB archive =
+                RocksDB.openReadOnly(directory.resolve("discarded/name").toString())) {
+            assertThat(archive.get(StoreDriver.createRange(1, DELETED_ROW_COUNT, ROW_COUNT)
+                            .start()))
+                    .isNotNull();
+        }
+    }
+
+    @Test
     void archiveKeepsItsRowsAfterTheirDeletionAndARestart() throws Exception {
         byte[] key = StoreDriver.createRange(1, ROW_COUNT - 1, ROW_COUNT).start();
         byte[] value = {1, 2, 3};
