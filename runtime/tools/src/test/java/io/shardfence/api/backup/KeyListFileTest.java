@@ -10,6 +10,8 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,6 +40,17 @@ class KeyListFileTest {
         assertThatThrownBy(() -> readKeys("k\n".repeat(1_000_001).getBytes(UTF_8)))
                 .hasMessageContaining("more than 1000000 keys");
         assertThatThrownBy(() -> KeyListFile.readKeys(directory)).hasMessageContaining("is a directory");
+    }
+
+    @Test
+    void millionKeysFitUpToTheSizeLimit() throws IOException {
+        Path path = directory.resolve("keys");
+        Files.write(path, Collections.nCopies(1_000_000, "k".repeat(133)));
+        Files.writeString(path, "\n".repeat((int) ((128 << 20) - Files.size(path))), StandardOpenOption.APPEND);
+        assertThat(KeyListFile.readKeys(path).size()).isEqualTo(1_000_000);
+
+        Files.writeString(path, "\n", StandardOpenOption.APPEND);
+        assertThatThrownBy(() -> KeyListFile.readKeys(path)).hasMessageContaining("more than 128 MiB");
     }
 
     private List<String> readKeys(byte[] contents) throws IOException {
