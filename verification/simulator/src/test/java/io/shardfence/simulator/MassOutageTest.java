@@ -6,10 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.checker.OperationType;
 import io.shardfence.client.DataResult;
+import io.shardfence.fakes.Commands;
 import io.shardfence.protocol.Defaults;
 import io.shardfence.protocol.wire.ApproveRepairCommand;
+import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CommandReply;
+import io.shardfence.protocol.wire.NodeInfo;
+import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.RaftMessage;
 import io.shardfence.protocol.wire.Settings;
 import io.shardfence.protocol.wire.ShardInfo;
@@ -67,6 +71,28 @@ class MassOutageTest {
         assertThat(snapshotRequestCount).isZero();
         assertThat(countServersWithReplicas()).isEqualTo(3);
         simulation.checkHistory();
+    }
+
+    @Test
+    void addedServersThatHaveNotStartedDeferNoRepair() {
+        for (int index = 0; index < 3; index++) {
+            NodeInfo.Builder node = NodeInfo.newBuilder()
+                    .setName("added-" + index)
+                    .setRole(NodeRole.NODE_ROLE_SERVER)
+                    .setHost("added-" + index)
+                    .setPeerPort(1)
+                    .setHttpPort(2)
+                    .setRespPort(3);
+            simulation.requireOutcome(
+                    Commands.createNodeChange(
+                            node.getName(), ChangeNodeCommand.newBuilder().setNode(node)),
+                    OUTCOME_STATUS_OK);
+        }
+        zone.get(0).getProcess().crash();
+
+        simulation.getScheduler().runFor(REPAIR_TIMEOUT_MS / 2);
+        assertThat(simulation.readStatus().getDeferredServersList()).isEmpty();
+        simulation.waitUntil("the repair has ended", () -> countServersWithReplicas() == 2);
     }
 
     @Test

@@ -5,10 +5,13 @@ import io.shardfence.protocol.Defaults;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.Settings;
 import io.shardfence.protocol.wire.Topology;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
  * Finds the servers that have fallen silent together, as in the outage of a zone. They are likely to return with their disks, so
@@ -38,7 +41,13 @@ public final class MassOutages {
         List<Integer> silentServers = servers.stream()
                 .filter(server -> liveness.getSilentMs(server) >= Math.min(MIN_SILENCE_MS, timeoutMs / 4 + 1))
                 .sorted(Comparator.comparingLong(liveness::getSilentMs))
-                .toList();
+                .collect(Collectors.toCollection(ArrayList::new));
+        if (silentServers.size() > maxLostCount) {
+            // A server that was added and has not started yet is silent too, but has nothing to repair.
+            silentServers.retainAll(topology.getShardsList().stream()
+                    .flatMap(shard -> shard.getReplicasList().stream())
+                    .collect(Collectors.toCollection(TreeSet::new)));
+        }
         int markedCount = 0;
         for (int first = 0; first + maxLostCount < silentServers.size(); first++) {
             int last = first + maxLostCount;
