@@ -76,6 +76,22 @@ class MembershipCommandsTest {
     }
 
     @Test
+    void hostsFileAddsAServerOnAHostWhoseServerHasLeft() throws IOException {
+        cluster.restartWithCredentials();
+        cluster.runJson(0, "stop");
+        String hostsFile = Files.writeString(cluster.getDirectory().resolve("hosts"), "127.0.0.2\n")
+                .toString();
+        cluster.runJson(0, "node", "add", "--hosts-file", hostsFile);
+        cluster.runJson(0, "node", "remove", "server-4", "--wait");
+        int nodeCount = listNodes().size();
+
+        cluster.runJson(0, "node", "add", "--hosts-file", hostsFile);
+
+        assertThat(listNodes()).hasSize(nodeCount + 1);
+        assertThat(cluster.getLocalCluster().getClusterFile().leavingNames()).isEmpty();
+    }
+
+    @Test
     void addressOfANodeCanBeTakenOnlyWhileItIsDown() {
         cluster.runJson(0, "stop");
         ClusterFile file = cluster.getLocalCluster().getClusterFile();

@@ -13,6 +13,7 @@ import io.shardfence.protocol.wire.CommandReply;
 import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.JobSubmission;
 import io.shardfence.protocol.wire.Outcome;
+import io.shardfence.protocol.wire.StatusReply;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
@@ -53,7 +54,9 @@ final class ScheduleBackupsCommand extends ChangeCommand {
                 .setSetBackupSchedule(
                         every == null ? BackupSchedule.getDefaultInstance() : createSchedule(admin, every));
         CommandReply reply = submitCommand(admin, "schedule", command);
-        if (!off && ExitCodes.getExitCode(reply) == ExitCodes.OK && !reply.getReplayed()) {
+        if (!off
+                && ExitCodes.getExitCode(reply) == ExitCodes.OK
+                && (!reply.getReplayed() || awaitsFirstBackup(admin))) {
             Optional<Outcome> failure = awaitFirstCut(admin);
             if (failure.isPresent()) {
                 Outcome.Builder outcome = failure.get().toBuilder();
@@ -67,6 +70,12 @@ final class ScheduleBackupsCommand extends ChangeCommand {
         return reportReply(
                 reply,
                 () -> off ? "Removed the backup schedule." : "Set the backup schedule. `shardfence status` shows it.");
+    }
+
+    /** The recorded outcome says only that the schedule was set, also if the first call failed for its first backup. */
+    private static boolean awaitsFirstBackup(AdminClient admin) {
+        StatusReply status = admin.getStatus();
+        return status.hasBackupSchedule() && status.getBackupSchedule().getCutTimeUs() == 0;
     }
 
     private BackupSchedule createSchedule(AdminClient admin, Duration interval) throws IOException {

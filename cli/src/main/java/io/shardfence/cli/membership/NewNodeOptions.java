@@ -103,6 +103,9 @@ final class NewNodeOptions {
                 grownFile = grownFile.withNode(server);
                 ClusterFileEdits.requireOwnDirectory(grownFile, server);
                 servers.add(server);
+            } else if (file.leavingNames().contains(present.orElseThrow().name())) {
+                throw new IllegalArgumentException("--hosts-file names " + next.name() + ", whose server "
+                        + present.orElseThrow().name() + " is leaving; wait until it has left, or abort its removal");
             } else if (!next.zone().isEmpty()
                     && !next.zone().equals(present.orElseThrow().zone())) {
                 throw new IllegalArgumentException("--hosts-file puts " + next.name() + " into zone '" + next.zone()

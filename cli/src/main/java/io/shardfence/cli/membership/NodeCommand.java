@@ -97,7 +97,8 @@ public final class NodeCommand extends CommandGroup {
 
         /** A retry finds the same cluster file and so sends the same command, or finds that every host has its server. */
         private int addServers(AdminClient admin, List<Host> hosts) throws IOException {
-            ClusterFile file = ClusterFile.load(getClusterFile().path());
+            ClusterFile savedFile = ClusterFile.load(getClusterFile().path());
+            ClusterFile file = ClusterFileEdits.dropNodes(savedFile, findRemovedNodes(admin, savedFile));
             List<NodeEntry> servers = options.createServers(file, hosts);
             if (servers.isEmpty()) {
                 printResult(Map.of(), () -> "Every host has a server already.");

@@ -23,6 +23,23 @@ class BackupScheduleTest {
     Path directory;
 
     @Test
+    void repetitionFailsWhileNoScheduledBackupSucceeds() throws Exception {
+        Path keyFile = Files.writeString(directory.resolve("key"), "k".repeat(32));
+        String[] schedule = {
+            "backup",
+            "schedule",
+            "--repository=" + directory.resolve("repository"),
+            "--key-file=" + keyFile,
+            "--every=1h",
+            "--id=schedule"
+        };
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(cluster.runJson(75, schedule).toString()).contains("SHARDFENCE_KEY_FILE");
+        }
+    }
+
+    @Test
     void serversTakeVerifyAndPruneEncryptedBackupsWithTheirOwnKey() throws Exception {
         String repository = "--repository=" + directory.resolve("repository");
         Path keyFile = Files.writeString(directory.resolve("key"), "k".repeat(32));
