@@ -26,7 +26,7 @@ A record has no irreversible effect before the marker covers it. A start can the
 | Compaction | Its inputs are deleted | RocksDB holds them until its listeners return. |
 | `deleteFilesInRanges`, `compactFiles` | The same, without a listener | An open iterator holds the files. |
 
-A start cuts off only if something from the marked page on is damaged. So a marker that could not be written, as on a full disk with copy-on-write, loses nothing by itself.
+A start cuts off only if something from the marked page on is damaged. A marker that cannot be written, as on a full disk with copy-on-write, [is deleted](../bugs/stale-manifest-marker.md).
 The file is new, and 0.7.0 ignores it. Each opening begins a new manifest, so a marker that a rollback leaves behind matches none.
 
 ## Cost

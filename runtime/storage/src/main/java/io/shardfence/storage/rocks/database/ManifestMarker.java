@@ -104,7 +104,7 @@ public final class ManifestMarker extends AbstractEventListener {
         }
     }
 
-    /** A failure is only logged, because the records are durable without the marker, and a full disk needs the edits that free it. */
+    /** A failure only deletes the marker, because the records are durable without the marker, and a full disk needs the edits that free it. */
     public synchronized void saveSyncedEnd() {
         try {
             Path manifest =
@@ -121,6 +121,19 @@ public final class ManifestMarker extends AbstractEventListener {
             writeSlot(new SyncedEnd(number, length, readTail(manifest, length)));
         } catch (IOException e) {
             LOG.warn("cannot write {}: {}", directory.resolve(FILE_NAME), e.toString());
+            deleteMarker();
+        }
+    }
+
+    /** The later records take effect although the marker does not cover them, so no start may return to its end. */
+    private void deleteMarker() {
+        savedEnd = null;
+        isDirectorySynced = false;
+        try {
+            Files.deleteIfExists(directory.resolve(FILE_NAME));
+            DurableFiles.syncDirectory(directory);
+        } catch (IOException e) {
+            LOG.warn("cannot delete {}: {}", directory.resolve(FILE_NAME), e.toString());
         }
     }
 

@@ -31,6 +31,7 @@ class ManifestMarkerTest {
 
     private Path manifest;
     private byte[] manifestBytes;
+    private byte[] markerBeforeIngestion;
     private int ingestionOffset;
     private int flushOffset;
 
@@ -43,6 +44,7 @@ class ManifestMarkerTest {
             driver.loadRows(0, ROW_COUNT);
             driver.flush();
             ingestionOffset = (int) Files.size(manifest);
+            markerBeforeIngestion = Files.readAllBytes(directory.resolve("state/manifest.tail"));
             driver.copyRows(StoreDriver.createRange(0, 0, ROW_COUNT), 1);
             assertThat(driver.countRows(INGESTED_RANGE)).isEqualTo(ROW_COUNT);
             flushOffset = (int) Files.size(manifest);
@@ -98,6 +100,23 @@ class ManifestMarkerTest {
         bytes[Integer.BYTES + Long.BYTES + 6] ^= 1;
         bytes[bytes.length / 2 + Integer.BYTES + Long.BYTES + 6] ^= 1;
         Files.write(marker, bytes);
+
+        expectIngestedRowsAtTwoStarts();
+    }
+
+    @Test
+    void tornAppendAfterAFailedSaveUndoesNoRecord() throws IOException {
+        Files.write(directory.resolve("state/manifest.tail"), markerBeforeIngestion);
+        Path current = directory.resolve("state/CURRENT");
+        byte[] currentBytes = Files.readAllBytes(current);
+        // Any I/O error of the save will do.
+        Files.delete(current);
+        try (ManifestMarker marker = new ManifestMarker(directory.resolve("state"))) {
+            marker.saveSyncedEnd();
+        }
+        Files.write(current, currentBytes);
+
+        damageManifest(flushOffset, false);
 
         expectIngestedRowsAtTwoStarts();
     }
