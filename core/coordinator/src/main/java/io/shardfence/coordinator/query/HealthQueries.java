@@ -109,7 +109,7 @@ public record HealthQueries(LeaderContext context, HealthProber prober) {
                 probed,
                 group -> {
                     groups.add(group);
-                    addCriticalZones(zones, group);
+                    zones.addGroup(group);
                 },
                 () -> AdminReply.newBuilder()
                         .setClusterHealth(checkHealth(
@@ -117,12 +117,6 @@ public record HealthQueries(LeaderContext context, HealthProber prober) {
                                         zones,
                                         request.getClusterHealth().getStrict())
                                 .addAllRowArchives(listRowArchives())));
-    }
-
-    void addCriticalZones(CriticalZones zones, GroupCondition group) {
-        if (!isRetired(group)) {
-            zones.addGroup(group);
-        }
     }
 
     private QueryTask visitProbedGroups(

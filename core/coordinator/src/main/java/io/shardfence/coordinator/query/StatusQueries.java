@@ -123,7 +123,7 @@ public record StatusQueries(
                 shard -> {
                     GroupCondition condition = health.assessRecently(shard);
                     groups.add(condition);
-                    health.addCriticalZones(zones, condition);
+                    zones.addGroup(condition);
                     summaries.add(describeShard(shard, condition));
                 },
                 () -> () -> AdminReply.newBuilder().setShards(describeShards(groups, zones, summaries)));

@@ -2,6 +2,11 @@ package io.shardfence.coordinator.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardfence.protocol.wire.ClusterSpec;
+import io.shardfence.coordinator.fixture.Specs;
+import java.util.List;
+import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.ShardsQuery;
 import io.shardfence.coordinator.fixture.CoordinatorCluster;
 import io.shardfence.coordinator.fixture.FullClusters;
 import io.shardfence.fakes.Commands;
@@ -35,6 +40,20 @@ class RetiredShardTest {
     void warningCountsTheRetiredShard() {
         assertThat(cluster.getStatus().getPlacementWarningsList())
                 .anyMatch(warning -> warning.endsWith("3 shards depend on one zone"));
+    }
+
+    @Test
+    void checkOfZonesCountsARetiredShardThatIsNoWitness() {
+        ClusterSpec.Builder spec = Specs.createZonedSpec(3, 2, new int[] {1, 1});
+        spec.getTopologyBuilder().addWitnessShards(1);
+        CoordinatorCluster zoned = new CoordinatorCluster(spec);
+        zoned.shards.describedShards.addAll(List.of(0, 1));
+        zoned.runSuccessfully(Commands.createDrain("drain", 0));
+        zoned.releaseInitialHold();
+        zoned.waitUntilCommitted("drain");
+        zoned.scheduler.runFor(1_000);
+
+        assertThat(zoned.runRequest(AdminRequest.newBuilder().setShards(ShardsQuery.getDefaultInstance())).getShards().getZoneDependentGroupCount()).isEqualTo(3);
     }
 
     @Test
