@@ -129,9 +129,13 @@ public final class NodeRemovals {
     }
 
     private Optional<String> findCapacityRefusal(List<NodeInfo> servers, Set<Integer> lostServers) {
-        List<Integer> ids = servers.stream().map(NodeInfo::getId).toList();
-        DiskSpace space = loads.createDiskSpace();
         Topology topology = context.state().getTopology();
+        // Servers that are already leaving offer no room, and need some for the replicas that they still have.
+        List<Integer> ids = topology.getNodesList().stream()
+                .filter(node -> (node.getRole() == NodeRole.NODE_ROLE_SERVER && node.getLeaving()) || servers.contains(node))
+                .map(NodeInfo::getId)
+                .toList();
+        DiskSpace space = loads.createDiskSpace();
         long neededBytes = topology.getShardsList().stream()
                 .mapToLong(shard -> space.getReplicaBytes(shard.getId())
                         * Topologies.getPlannedReplicas(shard).stream()
@@ -147,9 +151,10 @@ public final class NodeRemovals {
         return roomBytes >= neededBytes
                 ? Optional.empty()
                 : Optional.of("the job does not fit: "
-                        + (servers.size() == 1
+                        + (ids.size() == 1
                                 ? servers.get(0).getName() + " stores"
-                                : "the " + servers.size() + " servers store")
+                                : "the " + ids.size() + " servers"
+                                        + (ids.size() > servers.size() ? ", with those already leaving," : "") + " store")
                         + " about "
                         + CapacityCheck.formatBytes(neededBytes) + ", and the other servers have room for "
                         + CapacityCheck.formatBytes(roomBytes));
