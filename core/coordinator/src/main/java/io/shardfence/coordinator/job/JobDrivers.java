@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.job;
 
+import io.shardfence.coordinator.move.JobBackoffs;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.context.Proposer;
 import io.shardfence.coordinator.move.Cutover;
@@ -22,7 +23,10 @@ public final class JobDrivers {
     private final DirectiveSender directives;
     private final KeptCopies keptCopies;
     private final Map<String, JobDriver> drivers = new LinkedHashMap<>();
+    private final ThrottleLedger ledger;
+    private final JobBackoffs backoffs;
     private long lastTickMs;
+    private boolean isFirstTick = true;
 
     public JobDrivers(
             LeaderContext context,
@@ -39,6 +43,8 @@ public final class JobDrivers {
         this.loads = loads;
         this.directives = directives;
         this.keptCopies = keptCopies;
+        ledger = new ThrottleLedger(context);
+        backoffs = new JobBackoffs(context);
         lastTickMs = context.getNowMs();
     }
 
@@ -54,7 +60,7 @@ public final class JobDrivers {
                         : new DrainDriver(id, context, proposer, opener, loads, keptCopies));
     }
 
-    /** Older jobs get slots first. */
+    /** Older jobs get slots first, except those whose moves have just stalled. */
     public void advanceJobs() {
         for (ActiveJob job : context.state().jobs.getActive()) {
             JobDriver driver = getDriver(job);
@@ -62,17 +68,19 @@ public final class JobDrivers {
                 shareRate(job, driver);
             }
             publishLatencyBudget(job, driver);
-            if (context.state().canOpenMoves(job.getId())) {
-                int slotCount = opener.getSlotCount(job.getId());
-                if (context.isLeadershipWitnessed()) {
-                    driver.advanceJob(job);
-                } else {
-                    // The witnesses answer the term's first lists, which would otherwise interrupt every catch-up.
-                    driver.admitCatchUps(job);
-                }
-                if (opener.getSlotCount(job.getId()) > slotCount) {
-                    shareRate(job, driver);
-                }
+            // An inherited catch-up keeps its slot.
+            driver.yieldsSlots = backoffs.yieldsSlots(job.getId()) && context.isLeadershipWitnessed();
+            advanceJob(job, driver);
+        }
+    }
+
+    /** Must run after the other jobs and the balancer have taken their slots. */
+    public void advanceYieldingJobs() {
+        for (ActiveJob job : context.state().jobs.getActive()) {
+            JobDriver driver = getDriver(job);
+            if (driver.yieldsSlots) {
+                driver.yieldsSlots = false;
+                advanceJob(job, driver);
             }
         }
     }
@@ -84,13 +92,36 @@ public final class JobDrivers {
             JobDriver driver = getDriver(job);
             driver.throttle.addCredit(elapsedMs);
             shareRate(job, driver);
+            if (isFirstTick) {
+                ledger.inheritExcess(job, driver);
+            }
+            ledger.updateRecord(job, driver);
             if (!context.canOpenMoves(job.getId())) {
                 driver.meter.restart();
             }
         }
+        isFirstTick = false;
+        ledger.removeOutdatedRecords();
+        backoffs.removeRecordsOfEndedJobs();
         drivers.values()
                 .removeIf(driver ->
                         driver.copies.isEmpty() && context.state().jobs.findActive(driver.id) == null);
+    }
+
+    private void advanceJob(ActiveJob job, JobDriver driver) {
+        if (!context.state().canOpenMoves(job.getId())) {
+            return;
+        }
+        int slotCount = opener.getSlotCount(job.getId());
+        if (context.isLeadershipWitnessed()) {
+            driver.advanceJob(job);
+        } else {
+            // The witnesses answer the term's first lists, which would otherwise interrupt every catch-up.
+            driver.admitCatchUps(job);
+        }
+        if (opener.getSlotCount(job.getId()) > slotCount) {
+            shareRate(job, driver);
+        }
     }
 
     private void publishLatencyBudget(ActiveJob job, JobDriver driver) {

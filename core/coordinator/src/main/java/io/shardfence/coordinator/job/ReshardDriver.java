@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.job;
 
+import io.shardfence.coordinator.move.JobBackoffs;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.context.Proposer;
 import io.shardfence.coordinator.move.Cutover;
@@ -166,6 +167,7 @@ final class ReshardDriver extends JobDriver {
                         * ReportIntervals.getWaitingIntervalMs(
                                 context.state().getTopology().getShardsCount());
         return getCount(MoveStage.COPYING) == 0
+                && !new JobBackoffs(context).delaysCutover(id)
                 && donors.intStream().allMatch(donor -> context.reports().getReportAgeMs(donor) <= maxReportAgeMs)
                 && shards.intStream().allMatch(context::isResponsive);
     }

@@ -439,6 +439,7 @@ public final class Leader implements StateListener {
             splitter.proposeSplitIfDue(balancer.isWindowOpen(), replicaRepair.isSettled());
             jobs.advanceJobs();
             balancer.openMoves(true);
+            jobs.advanceYieldingJobs();
             if (replicaRepair.isSettled() && balancer.isWindowOpen()) {
                 hotChunkMover.openMoves();
             }

@@ -24,6 +24,9 @@ public abstract class JobDriver {
     /** The job's own latency budget, as its directives carry it. */
     public OptionalLong latencyBudgetUs = OptionalLong.empty();
 
+    /** The job takes no further slot in this turn. */
+    public boolean yieldsSlots;
+
     private final Proposer proposer;
     private boolean commitProposed;
 
@@ -74,7 +77,7 @@ public abstract class JobDriver {
         int limit = Math.min(
                 throttle.getBytesPerSecond() == 0 ? Integer.MAX_VALUE : JobThrottle.MAX_THROTTLED_MOVE_COUNT,
                 jobLimit == 0 ? Integer.MAX_VALUE : jobLimit);
-        return opener.getFreeSlotCount() > 0 && opener.getSlotCount(id) < limit;
+        return !yieldsSlots && opener.getFreeSlotCount() > 0 && opener.getSlotCount(id) < limit;
     }
 
     protected final void proposeCommit(List<CommitMove> moves) {

@@ -36,6 +36,11 @@ public final class JobThrottle {
         return bytesPerSecond != 0 && excessBytes > 0;
     }
 
+    /** Returns the copied bytes that the rate has not allowed yet. */
+    public long getExcessBytes() {
+        return (long) Math.max(0, excessBytes);
+    }
+
     public void chargeBytes(long byteCount) {
         excessBytes += (double) byteCount;
     }

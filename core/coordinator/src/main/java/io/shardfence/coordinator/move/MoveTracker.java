@@ -146,7 +146,7 @@ public final class MoveTracker {
         boolean isDonor = report.getShard() == tracked.copy.getDonor();
         long byteCounter = isDonor ? line.getSentByteCount() : line.getByteCount();
         long addedBytes = Math.max(0, byteCounter - side.byteCounter);
-        // What an earlier term copied is not charged to this leader's throttle and meters.
+        // What an earlier term copied is no part of this leader's meters, and its throttle inherits the excess.
         if (addedBytes > 0 && report.getTerm() == context.term()) {
             recordTransfer(tracked, side, addedBytes);
         }

@@ -20,7 +20,7 @@ import java.util.Optional;
 public final class RecipientHealth {
     private static final long UPDATE_INTERVAL_MS = 250;
     /** Three times the timeout of a freeze, so a recipient that never prepares blocks chunks for at most a quarter of the time. */
-    private static final long STALL_BACKOFF_MS = 15_000;
+    static final long STALL_BACKOFF_MS = 15_000;
     /** With the shard, which is also the record's number. */
     private static final String BACKOFF_RECORD_PREFIX = "stalled-freeze-";
 

@@ -94,6 +94,11 @@ public final class StallMonitor {
                 if (frozen && tracked.donor.receipt != null && tracked.recipient.receipt == null) {
                     recipientHealth.recordStalledFreeze(copy.getRecipient());
                 }
+                if (frozen && copy.isReshard()) {
+                    new JobBackoffs(context).recordCutoverTimeout(copy.getJob());
+                } else if (tracked.job != null && tracked.job.opener.getFreeSlotCount() <= 0) {
+                    new JobBackoffs(context).recordStall(copy.getJob());
+                }
                 context.hitProbe(CoordinatorProbe.STALLED_MOVE_ABORTED);
                 cutover.abortMove(tracked, false);
             }

@@ -69,6 +69,10 @@ public final class TrackedCopy {
         return Math.max(donor.transferredByteCount, recipient.transferredByteCount);
     }
 
+    public boolean hasBothReports() {
+        return donor.knowsRanges && recipient.knowsRanges;
+    }
+
     public long getDoneByteCount() {
         return Math.max(0, totalByteCount - getRemainingByteCount());
     }

@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.query;
 
+import io.shardfence.coordinator.move.JobBackoffs;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.job.CapacityCheck;
 import io.shardfence.coordinator.job.DrainDriver;
@@ -70,6 +71,9 @@ public record JobQueries(
     private Optional<String> explainIdleJob(ActiveJob job, JobDriver driver) {
         if (driver.opener.getSlotCount(job.getId()) > 0) {
             return Optional.empty();
+        }
+        if (new JobBackoffs(context).delaysCutover(job.getId())) {
+            return Optional.of("the next attempt at the cutover, whose last ones timed out");
         }
         if (driver.throttle.isLimitExceeded()) {
             return Optional.of(WaitReasons.THROTTLE);
