@@ -66,7 +66,7 @@ Each of the first three has a test in `LeaderTimersTest` that fails without it.
 | `RecipientHealth`: 15 s after a stalled freeze | The next leader froze the chunks again at once. | Record |
 | `PinnedChunks`: 10 minutes for separated hot chunks | The balancer moved the hot chunk again. | Record |
 | `DiskSizes`: 10 minutes before a smaller disk counts | It never counted. | Record |
-| `ReplicaRepair`: 10 s of idleness before an optional move that lacks room is given up, and 90 s for unsteady servers | By reading, the move stays pending. | **Not fixed.** The time alone would not help: the drafted targets and the servers that were given up are the plan's `Backlog`, and a new leader's first draft restarts the time. No repair or removal waits for it. |
+| `ReplicaRepair`: 10 s of idleness before an optional move that lacks room is given up, and 90 s for unsteady servers | The move stayed pending. | Records. See [placement-timers.md](placement-timers.md). |
 
 ## The simulator
 

@@ -12,6 +12,7 @@ import io.shardfence.coordinator.state.Copy;
 import io.shardfence.coordinator.state.PlacementRules;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.Topologies;
+import io.shardfence.protocol.wire.DriverRecord;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.ShardStatus;
@@ -36,6 +37,9 @@ public final class ChunkRepair {
 
     private static final long RETRY_DELAY_MS = 500;
 
+    /** With the server. The record's number is what remains of one measurement of its excess, which its moves pay off. */
+    private static final String SHEDDING_RECORD_PREFIX = "shedding-server-";
+
     private final LeaderContext context;
     private final MoveOpener opener;
     private final ShardLoads loads;
@@ -43,22 +47,15 @@ public final class ChunkRepair {
     /** For each rule, the shards outside it that own some of its chunks. A rule without any is checked no further. */
     private final Map<PlacementRules.Rule, IntList> violatorsByRule = new LinkedHashMap<>();
 
-    private final Map<Integer, Shedding> sheddingByServer = new LinkedHashMap<>();
+    /** An attempt that found no recipient is not repeated before this time. */
+    private final Map<Integer, Long> retryTimesMsByServer = new LinkedHashMap<>();
+
     private List<PlacementRules.Rule> checkedRules = List.of();
     /** The balancer's copies to a shard outside their rule, which began while a drain left that rule no active shard. */
     private List<Copy> violatingCopies = List.of();
 
     private long checkedTopologyVersion;
     private int remainingMoveCount;
-
-    /** One measurement of a server's excess, which its moves pay off. */
-    private static final class Shedding {
-        long remainingBytes;
-        long expiryMs;
-
-        /** An attempt that found no recipient is not repeated before this time. */
-        long retryMs = Long.MIN_VALUE;
-    }
 
     public ChunkRepair(LeaderContext context, MoveOpener opener, ShardLoads loads) {
         this.context = context;
@@ -71,9 +68,7 @@ public final class ChunkRepair {
     void openMoves(boolean isWindowOpen) {
         remainingMoveCount = MAX_MOVES_PER_TICK;
         slice.restart();
-        sheddingByServer
-                .values()
-                .removeIf(shedding -> context.getNowMs() >= Math.max(shedding.expiryMs, shedding.retryMs));
+        retryTimesMsByServer.values().removeIf(retryMs -> context.getNowMs() >= retryMs);
         listOverfullServers().forEach(server -> shedChunks(server.getId()));
         if (isWindowOpen) {
             findViolations().forEach((rule, donors) -> donors.forEach(donor -> returnChunks(rule, donor)));
@@ -121,8 +116,8 @@ public final class ChunkRepair {
     }
 
     private boolean isShedding(int server) {
-        Shedding shedding = sheddingByServer.get(server);
-        return getLeavingBytes(server) > 0 || (shedding != null && context.getNowMs() < shedding.expiryMs);
+        return getLeavingBytes(server) > 0
+                || context.timers().findRecord(SHEDDING_RECORD_PREFIX, server).isPresent();
     }
 
     private List<NodeInfo> listOverfullServers() {
@@ -133,29 +128,32 @@ public final class ChunkRepair {
     }
 
     private void shedChunks(int server) {
-        Shedding shedding = sheddingByServer.get(server);
-        if (shedding == null) {
-            shedding = new Shedding();
-            shedding.remainingBytes = loads.getDiskSpace().getExcessBytes(server) - getLeavingBytes(server);
-            sheddingByServer.put(server, shedding);
-        }
-        if (shedding.remainingBytes > 0 && remainingMoveCount > 0 && context.getNowMs() >= shedding.retryMs) {
-            shedFromDonors(server, shedding);
+        long remainingBytes = context.timers()
+                .findRecord(SHEDDING_RECORD_PREFIX, server)
+                .map(DriverRecord::getNumber)
+                .orElseGet(() -> loads.getDiskSpace().getExcessBytes(server) - getLeavingBytes(server));
+        if (remainingBytes > 0 && remainingMoveCount > 0 && !retryTimesMsByServer.containsKey(server)) {
+            remainingBytes = shedFromDonors(server, remainingBytes);
         }
         if (getLeavingBytes(server) > 0) {
             // Until the space is free, the disk would call for further moves.
-            shedding.expiryMs = context.getNowMs() + DiskSpace.RECLAIM_DELAY_MS;
+            context.timers()
+                    .putExpiringRecord(SHEDDING_RECORD_PREFIX + server, remainingBytes, DiskSpace.RECLAIM_DELAY_MS);
         }
     }
 
-    /** Each chunk comes from the shard that is furthest above its share, so the balancer has no reason to move it back. */
-    private void shedFromDonors(int server, Shedding shedding) {
+    /**
+     * Returns what remains of {@code excessBytes}. Each chunk comes from the shard that is furthest above its share, so the balancer has
+     * no reason to move it back.
+     */
+    private long shedFromDonors(int server, long excessBytes) {
+        long remainingBytes = excessBytes;
         Map<Integer, Integer> cursorsByDonor = new LinkedHashMap<>();
         loads.getDiskSpace().getShards(server).forEach(shard -> cursorsByDonor.put(shard.getId(), 0));
-        while (shedding.remainingBytes > 0 && remainingMoveCount > 0 && opener.getFreeSlotCount() > 0) {
+        while (remainingBytes > 0 && remainingMoveCount > 0 && opener.getFreeSlotCount() > 0) {
             if (cursorsByDonor.isEmpty()) {
-                shedding.retryMs = context.getNowMs() + RETRY_DELAY_MS;
-                return;
+                retryTimesMsByServer.put(server, context.getNowMs() + RETRY_DELAY_MS);
+                break;
             }
             int donor = Collections.max(cursorsByDonor.keySet(), Comparator.comparingLong(loads::getMinLoad));
             int chunk = context.state().map.findNextChunk(donor, cursorsByDonor.getOrDefault(donor, 0));
@@ -166,14 +164,14 @@ public final class ChunkRepair {
             int next = skipBusyChunks(chunk, donor);
             if (next == chunk) {
                 long byteCount = shedChunk(chunk, donor, server);
-                shedding.remainingBytes -=
-                        loads.getDiskSpace().getRatios().toStoredBytes(donor, Math.max(0, byteCount));
+                remainingBytes -= loads.getDiskSpace().getRatios().toStoredBytes(donor, Math.max(0, byteCount));
                 next = byteCount >= 0
                         ? chunk + 1
                         : context.state().placementRules.findNextBoundary(chunk);
             }
             cursorsByDonor.put(donor, next);
         }
+        return remainingBytes;
     }
 
     /** Returns the size bound of the move, or -1 if no shard that avoids {@code server} can take the chunk. */

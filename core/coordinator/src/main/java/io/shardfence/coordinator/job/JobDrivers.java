@@ -1,10 +1,10 @@
 package io.shardfence.coordinator.job;
 
-import io.shardfence.coordinator.move.JobBackoffs;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.context.Proposer;
 import io.shardfence.coordinator.move.Cutover;
 import io.shardfence.coordinator.move.DirectiveSender;
+import io.shardfence.coordinator.move.JobBackoffs;
 import io.shardfence.coordinator.move.JobDriver;
 import io.shardfence.coordinator.move.KeptCopies;
 import io.shardfence.coordinator.move.MoveOpener;

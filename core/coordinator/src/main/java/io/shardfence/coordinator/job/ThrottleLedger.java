@@ -1,14 +1,14 @@
 package io.shardfence.coordinator.job;
 
-import java.util.stream.Collectors;
-import java.util.TreeSet;
-import java.util.Set;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.move.JobDriver;
 import io.shardfence.coordinator.move.TrackedCopy;
 import io.shardfence.coordinator.state.ActiveJob;
 import io.shardfence.protocol.wire.DriverRecord;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
  * Passes a throttle's excess on to the next leader. The excess itself jumps with each burst of small copies, faster than it could be
@@ -25,8 +25,8 @@ record ThrottleLedger(LeaderContext context) {
     void inheritExcess(ActiveJob job, JobDriver driver) {
         findRecord(job).ifPresent(record -> {
             double creditBytes = (double) driver.throttle.getBytesPerSecond() * (double) getAgeMs(record) / 1000;
-            driver.throttle.chargeBytes(
-                    (long) Math.max(0, (double) (countCopiedBytes(job, driver) - record.getNumber()) - creditBytes));
+            driver.throttle.chargeBytes((long)
+                    Math.max(0, (double) (countCopiedBytes(job, driver) - record.getNumber()) - creditBytes));
         });
     }
 
@@ -35,10 +35,10 @@ record ThrottleLedger(LeaderContext context) {
             return;
         }
         boolean isDue = findRecord(job)
-                .map(record -> getAgeMs(record) >= RECORD_INTERVAL_MS && context.state().canOpenMoves(job.getId()))
+                .map(record -> getAgeMs(record) >= RECORD_INTERVAL_MS
+                        && context.state().canOpenMoves(job.getId()))
                 .orElse(true);
-        if (isDue
-                && driver.copies.stream().allMatch(ThrottleLedger::isByteCountKnown)) {
+        if (isDue && driver.copies.stream().allMatch(ThrottleLedger::isByteCountKnown)) {
             context.timers()
                     .putRecord(DriverRecord.newBuilder()
                             .setId(getRecordId(job))

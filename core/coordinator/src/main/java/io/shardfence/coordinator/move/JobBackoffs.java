@@ -33,7 +33,8 @@ public record JobBackoffs(LeaderContext context) {
     public void removeRecordsOfEndedJobs() {
         context.timers()
                 .removeRecords(record -> record.getId().startsWith(CUTOVER_RECORD_PREFIX)
-                        && context.state().jobs.findActive(record.getId().substring(CUTOVER_RECORD_PREFIX.length())) == null);
+                        && context.state().jobs.findActive(record.getId().substring(CUTOVER_RECORD_PREFIX.length()))
+                                == null);
     }
 
     public boolean delaysCutover(String job) {

@@ -132,7 +132,8 @@ public final class NodeRemovals {
         Topology topology = context.state().getTopology();
         // Servers that are already leaving offer no room, and need some for the replicas that they still have.
         List<Integer> ids = topology.getNodesList().stream()
-                .filter(node -> (node.getRole() == NodeRole.NODE_ROLE_SERVER && node.getLeaving()) || servers.contains(node))
+                .filter(node ->
+                        (node.getRole() == NodeRole.NODE_ROLE_SERVER && node.getLeaving()) || servers.contains(node))
                 .map(NodeInfo::getId)
                 .toList();
         DiskSpace space = loads.createDiskSpace();
@@ -154,7 +155,8 @@ public final class NodeRemovals {
                         + (ids.size() == 1
                                 ? servers.get(0).getName() + " stores"
                                 : "the " + ids.size() + " servers"
-                                        + (ids.size() > servers.size() ? ", with those already leaving," : "") + " store")
+                                        + (ids.size() > servers.size() ? ", with those already leaving," : "")
+                                        + " store")
                         + " about "
                         + CapacityCheck.formatBytes(neededBytes) + ", and the other servers have room for "
                         + CapacityCheck.formatBytes(roomBytes));

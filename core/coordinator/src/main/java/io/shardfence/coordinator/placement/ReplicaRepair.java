@@ -38,18 +38,21 @@ public final class ReplicaRepair {
     /** A server that keeps restarting, or a long repair timeout, postpones optional moves for no longer. */
     private static final long MAX_SETTLING_WAIT_MS = 90_000;
 
+    /** It begins when a plan is first postponed, and ends when all servers have settled. */
+    private static final String SETTLING_RECORD = "unsettled-servers";
+
     private static final int MAX_DESCRIPTION_COUNT = 10;
 
     private final LeaderContext context;
     private final ShardLoads loads;
     private final DiskSizes diskSizes;
     private final UnreachableReplicas unreachableReplicas;
+    private final BacklogRecords records;
     private @Nullable ReplicaPlan finishedPlan;
 
     /** The inputs of the latest plan, if that was discarded because the set of servers is changing. */
     private ReplicaPlan.@Nullable Inputs postponedInputs;
 
-    private long lastStableMs;
     private boolean planning;
     private long expiryMs;
     private long mapVersion;
@@ -62,7 +65,8 @@ public final class ReplicaRepair {
         this.loads = loads;
         diskSizes = new DiskSizes(context);
         unreachableReplicas = new UnreachableReplicas(context);
-        lastStableMs = context.getNowMs();
+        records = new BacklogRecords(context.timers());
+        mapVersion = context.state().getMapVersion();
     }
 
     List<DiskSize> planDiskSizes() {
@@ -233,18 +237,26 @@ public final class ReplicaRepair {
         boolean isCurrent = postponedInputs == null
                 && finishedPlan != null
                 && finishedPlan.getInputs().equals(inputs);
-        if (context.state().holds.isHeld()
-                || context.state().copies.hasBalancerCopy()
-                || context.state().getMapVersion() != mapVersion
-                || listChangingShards().anyMatch(ShardInfo::getRebalancing)) {
+        if (isActive()) {
             lastActivityMs = context.getNowMs();
+            records.recordActivity();
         }
         mapVersion = context.state().getMapVersion();
-        lastStableMs = findUnsettledServer().isEmpty() ? context.getNowMs() : lastStableMs;
+        if (context.timers().findRecord(SETTLING_RECORD).isPresent()
+                && findUnsettledServer().isEmpty()) {
+            context.timers().removeRecord(SETTLING_RECORD);
+        }
         if (!planning && (!(isCurrent || inputs.equals(postponedInputs)) || context.getNowMs() >= expiryMs)) {
             startPlan(inputs);
         }
         return isCurrent ? finishedPlan : null;
+    }
+
+    private boolean isActive() {
+        return context.state().holds.isHeld()
+                || context.state().copies.hasBalancerCopy()
+                || context.state().getMapVersion() != mapVersion
+                || listChangingShards().anyMatch(ShardInfo::getRebalancing);
     }
 
     private void startPlan(ReplicaPlan.Inputs inputs) {
@@ -254,13 +266,15 @@ public final class ReplicaRepair {
                 inputs.servers(),
                 loads.createDiskSpace(),
                 this::isRemovalForced);
-        ReplicaPlan.Backlog backlog = getValidBacklog(snapshot);
+        ReplicaPlan.Backlog backlog =
+                finishedPlan == null ? records.restoreBacklog(snapshot) : getValidBacklog(snapshot);
         long idleMs = context.getNowMs() - lastActivityMs;
         planning = true;
         context.env()
                 .scheduler()
                 .computeInBackground(
-                        () -> new ReplicaPlan(snapshot, inputs, backlog, idleMs), plan -> onPlan(plan, backlog));
+                        () -> new ReplicaPlan(snapshot, inputs, backlog, idleMs),
+                        plan -> onPlan(plan, snapshot, backlog));
     }
 
     /** Other servers or disks call for another final placement. */
@@ -285,19 +299,26 @@ public final class ReplicaRepair {
                 : ReplicaPlan.Backlog.EMPTY;
     }
 
-    private void onPlan(ReplicaPlan plan, ReplicaPlan.Backlog earlier) {
+    private void onPlan(ReplicaPlan plan, PlacementSnapshot snapshot, ReplicaPlan.Backlog earlier) {
         planning = false;
         boolean hasNewDraft = !earlier.targetsByShard()
                 .keySet()
                 .containsAll(plan.getBacklog().targetsByShard().keySet());
         if (hasNewDraft
-                && context.getNowMs() - lastStableMs < MAX_SETTLING_WAIT_MS
-                && findUnsettledServer().isPresent()) {
+                && findUnsettledServer().isPresent()
+                && context.timers().getElapsedMs(SETTLING_RECORD) < MAX_SETTLING_WAIT_MS) {
             expiryMs = context.getNowMs() + PLAN_LIFETIME_MS;
             postponedInputs = plan.getInputs();
             loads.setWeights(null, Set.of(), Set.of());
             return;
         }
+        if (hasNewDraft) {
+            // The first drafts of a term are new only to this leader.
+            lastActivityMs = context.getNowMs()
+                    - (finishedPlan == null ? records.findIdleMs(snapshot).orElse(0) : 0);
+            records.recordActivity();
+        }
+        records.recordPlan(snapshot, plan.getBacklog(), context.getNowMs() - lastActivityMs, isActive());
         finishedPlan = plan;
         postponedInputs = null;
         expiryMs = !plan.getBacklog().equals(earlier)
@@ -306,7 +327,6 @@ public final class ReplicaRepair {
                         || !plan.getChanges().isEmpty()
                 ? context.getNowMs() + PLAN_LIFETIME_MS
                 : Long.MAX_VALUE;
-        lastActivityMs = hasNewDraft ? context.getNowMs() : lastActivityMs;
         loads.setWeights(plan.getWeights(), plan.getBacklog().targetsByShard().keySet(), plan.getDueShards());
     }
 

@@ -3,6 +3,7 @@ package io.shardfence.coordinator.placement;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.context.ServerStates;
 import io.shardfence.protocol.Topologies;
+import io.shardfence.protocol.wire.DriverRecord;
 import io.shardfence.protocol.wire.MemberHealth;
 import io.shardfence.protocol.wire.ReplicaState;
 import io.shardfence.protocol.wire.ShardInfo;
@@ -13,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
  * Selects for repair the replicas that their shard's leader or other follower has not reached for the repair timeout, although their server works.
@@ -27,10 +29,10 @@ final class UnreachableReplicas {
 
     private static final long SCAN_INTERVAL_MS = 1_000;
 
-    private final LeaderContext context;
+    /** With a shard that was selected, until its change of replicas has ended. The record's number is the shard. */
+    private static final String RECORD_PREFIX = "unreachable-replica-";
 
-    /** The shards that were selected, until their change of replicas has ended. */
-    private final Set<Integer> repairingShards = new TreeSet<>();
+    private final LeaderContext context;
 
     private Map<Integer, Integer> serversByShard = Map.of();
     private long nextScanMs = Long.MIN_VALUE;
@@ -44,13 +46,24 @@ final class UnreachableReplicas {
         if (context.getNowMs() >= nextScanMs) {
             nextScanMs = context.getNowMs() + SCAN_INTERVAL_MS;
             Topology topology = context.state().getTopology();
-            repairingShards.removeIf(shard -> !Topologies.isChangingReplicas(topology.getShards(shard)));
+            context.timers()
+                    .removeRecords(record -> record.getId().startsWith(RECORD_PREFIX)
+                            && (record.getNumber() >= topology.getShardsCount()
+                                    || !Topologies.isChangingReplicas(topology.getShards((int) record.getNumber()))));
+            Set<Integer> repairingShards = context.timers().listRecords().stream()
+                    .filter(record -> record.getId().startsWith(RECORD_PREFIX))
+                    .map(record -> (int) record.getNumber())
+                    .collect(Collectors.toCollection(TreeSet::new));
             serversByShard = new TreeMap<>();
             for (ShardInfo shard : context.liveness().listDegradedShards(topology)) {
                 if (repairingShards.size() < MAX_CONCURRENT_REPAIR_COUNT || repairingShards.contains(shard.getId())) {
                     findUnreachableServer(shard, servers).ifPresent(server -> {
                         serversByShard.put(shard.getId(), server);
                         repairingShards.add(shard.getId());
+                        context.timers()
+                                .putRecord(DriverRecord.newBuilder()
+                                        .setId(RECORD_PREFIX + shard.getId())
+                                        .setNumber(shard.getId()));
                     });
                 }
             }

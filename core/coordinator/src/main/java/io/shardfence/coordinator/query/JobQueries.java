@@ -1,11 +1,11 @@
 package io.shardfence.coordinator.query;
 
-import io.shardfence.coordinator.move.JobBackoffs;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.job.CapacityCheck;
 import io.shardfence.coordinator.job.DrainDriver;
 import io.shardfence.coordinator.job.DurationEstimator;
 import io.shardfence.coordinator.job.JobDrivers;
+import io.shardfence.coordinator.move.JobBackoffs;
 import io.shardfence.coordinator.move.JobDriver;
 import io.shardfence.coordinator.move.TransferLimits;
 import io.shardfence.coordinator.move.WaitReasons;

@@ -2,14 +2,14 @@ package io.shardfence.coordinator.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shardfence.protocol.wire.ClusterSpec;
-import io.shardfence.coordinator.fixture.Specs;
-import java.util.List;
-import io.shardfence.protocol.wire.AdminRequest;
-import io.shardfence.protocol.wire.ShardsQuery;
 import io.shardfence.coordinator.fixture.CoordinatorCluster;
 import io.shardfence.coordinator.fixture.FullClusters;
+import io.shardfence.coordinator.fixture.Specs;
 import io.shardfence.fakes.Commands;
+import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.ClusterSpec;
+import io.shardfence.protocol.wire.ShardsQuery;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -53,7 +53,10 @@ class RetiredShardTest {
         zoned.waitUntilCommitted("drain");
         zoned.scheduler.runFor(1_000);
 
-        assertThat(zoned.runRequest(AdminRequest.newBuilder().setShards(ShardsQuery.getDefaultInstance())).getShards().getZoneDependentGroupCount()).isEqualTo(3);
+        assertThat(zoned.runRequest(AdminRequest.newBuilder().setShards(ShardsQuery.getDefaultInstance()))
+                        .getShards()
+                        .getZoneDependentGroupCount())
+                .isEqualTo(3);
     }
 
     @Test
