@@ -1,17 +1,25 @@
 package io.shardfence.simulator.conformance;
 
+import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardfence.checker.OperationType;
+import io.shardfence.fakes.Commands;
 import io.shardfence.model.TraceEvent;
 import io.shardfence.model.TraceEvent.Kind;
 import io.shardfence.model.TraceValidator;
 import io.shardfence.simulator.Race;
 import io.shardfence.simulator.SeededRun;
+import io.shardfence.simulator.Simulation;
+import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.RuleSet;
+import io.shardfence.simulator.cluster.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -30,9 +38,9 @@ class TraceConformanceTest {
     @BeforeAll
     static void recordTraces() {
         validator = new TraceValidator();
-        traces = listSeeds().stream()
-                .parallel()
-                .map(TraceConformanceTest::recordTrace)
+        traces = Stream.concat(
+                        listSeeds().stream().parallel().map(TraceConformanceTest::recordTrace),
+                        Stream.of(recordExpiryOfKeptCopies()))
                 .toList();
     }
 
@@ -47,6 +55,23 @@ class TraceConformanceTest {
                 .filter(seed -> !SeededRun.isRestoreSeed(seed))
                 .boxed()
                 .toList();
+    }
+
+    /** A random run seldom drops a kept copy, so any change of the product could leave the seeds without that event. */
+    private static SeededTrace recordExpiryOfKeptCopies() {
+        Simulation simulation = new Simulation(0, ClusterShape.createStopped(3, 2, 4, 1, 4), RuleSet.PRODUCTION, 32);
+        SimulatedCluster cluster = simulation.getCluster();
+        TraceRecorder recorder = TraceRecorder.attachTo(cluster);
+        simulation.startCluster();
+        simulation.runOperations(OperationType.SET, simulation.getAllKeys());
+        cluster.getNetwork().addFilter((sender, receiver, lane, message) -> !message.hasCopyRequest());
+        simulation.requireOutcome(Commands.createDrain("drain", 0), OUTCOME_STATUS_OK);
+        simulation.requireOutcome(Commands.createStart("start"), OUTCOME_STATUS_OK);
+        simulation.waitUntil("a move is open", () -> simulation.readStatus().getMovesInFlight() > 0);
+        simulation.requireOutcome(Commands.createStop("stop"), OUTCOME_STATUS_OK);
+        simulation.getScheduler().runFor(TimeUnit.MINUTES.toMillis(61));
+        assertThat(recorder.getTrace()).extracting(TraceEvent::kind).contains(Kind.DROP_COPY);
+        return new SeededTrace(0, recorder.getTrace());
     }
 
     private static SeededTrace recordTrace(long seed) {
