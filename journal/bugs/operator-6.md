@@ -1,9 +1,13 @@
-# A restore that was resumed after `recover --coordinators` left its backup pinned
+# operator-6: a server that missed the replacement of all coordinators never rejoined
 
-- **Found by** a model testing the operator's tools.
-- **How it showed.** The restore exited 0, and every later prune kept its backup "for an unfinished restore".
-- **Cause.** A pin is named after the cluster's history, so that a clone does not delete its original's. A recovery begins a new history in the same cluster.
-- **Fix.** A status with a restore lists the ancestors from which only recoveries lead to the present history. The end or discard of a restore deletes its pins of those too.
-- **Rejected.** The parent in the coordinators' log would miss two recoveries in a row. Only the nodes know the other ancestors.
-- **Tests.** `RepeatedRestoreTest.pinFromBeforeTwoRecoveriesOfTheCoordinatorsIsDeleted`.
-- **What remains.** After `restore --volumes` the earlier pin stays, and `backup prune` reports it, because the original may still be running that restore.
+**Found by** a model testing the operator's procedures. The server had the current cluster file, and stayed down.
+
+**Cause.** A server used the cluster file only until it had stored a topology.
+
+**Fix.** It also sends its heartbeats to those coordinators of the file whose ids are above all in its topology. Ids only grow, so an old file makes it dial no replaced coordinator.
+
+**Cost.** A server whose file lists a removed coordinator with the highest id keeps dialing it.
+
+The finder's script now waits in its setup: [a sole coordinator](core-3.md) is not replaced beside a stopped server of single replicas. It passes with three coordinators.
+
+**Test.** `CoordinatorLinksTest`.

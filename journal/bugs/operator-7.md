@@ -1,9 +1,20 @@
-# `upgrade status` denied a rollback while the only upgraded node was down
+# The manual's salvage procedure brought deleted rows back
 
-**Found by** a model running the first rolling upgrade from the real 0.7.0. The status was `finalized` without a rollback, although nothing was finalized and the old release then started. With no upgraded node at all, `upgrade finalize` exited 0.
+**Found by** a model that audited the manual, and shown on real processes by another.
 
-**Cause.** The leader derives the target version from the nodes that it hears. In both cases it runs the earlier release itself, and cannot know of a later one.
+**How it showed.** After "restore the last backup, and `import --overwrite` the file", 526 deleted rows were back, and the other shard's rows had old values.
 
-**Fix.** Only the new command line knows, so it corrects both replies: a silent node in a cluster below its own version means `in_progress`, and a finalization that stays below its version exits 3. The HTTP route of an old leader cannot change.
+**Cause.** The procedure. A file of rows cannot delete, and the manual salvaged one shard only.
 
-**Test.** `UpgradeCommandTest`.
+**Fix.** The manual now salvages every shard into an empty cluster, and takes only the lost ranges from the backup.
+
+That step had a bug of its own. `salvage` printed a range with an inclusive end, but `export --range` excludes its end. By reading, a row at the last lost position
+was in neither file, and a range of one position was refused. The damage in `DamagedFileTest` does not hit that case. Ranges now have the syntax of `export`.
+
+Rejected: ranges in the file, within which `import --overwrite` would delete. That makes a command destructive that has never deleted, also on a live cluster, and
+the other shards would still need salvaging. So the old steps still give the old result.
+
+**Cost.** The recovery reads and imports every shard, which is slower than a restore.
+
+**Tests.** `SalvageRecoveryTest` imports all files into an empty cluster. `DamagedFileTest` exports the lost range from a backup, and requires every row.
+`SalvageCommandTest` covers the ends of ranges.
