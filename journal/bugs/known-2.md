@@ -14,14 +14,13 @@ The same delay arises without a stall, when a connection does not read because i
 |---|---|
 | Use the existing `laggedCloseOffset` | Every round trip from 80 ms sets it, so distant streams would never get a proof. Their delay is the network's. |
 | Require an interval without any byte | A busy connection with small commands never has one, and its conflicting writes would fail for minutes. And a paced sender of 64 KiB segments is silent for 52 ms at 10 Mbit/s, so the router takes the segment size from the kernel. |
-| Also refuse output while a connection has no memory to read on | Each failed write stops its reading for 1.8 s, which is a new delay, so it would fail for as long as memory is short. After a stall it is refused even then. |
+| Accept output while a connection has no memory to read on | This was the first fix, because each failed write stops its reading for 1.8 s, which is a new delay. But a half-close behind that input stayed hidden, and its writes could undo later ones. |
 
 **Cost.** After such a delay, the conflicting writes of a stream between 0.6 and about 8 MB/s fail as `UNAVAILABLE` until it has delivered 8 MiB and the receive buffer: by calculation 2 to 20 s. After a failover or a move every write counts as conflicting.
 Before, a stream with a byte to withhold had no errors. On loopback, the proof for a client that waits for its replies takes 115 ms instead of 10 ms, in the second after a stall.
 
-**What remains.** A half-close behind input that the router has no memory to read, if it has not stalled. A full close is covered there.
-`DelayedCloseTest.backlogThatTheRouterHasNoMemoryToReadIsNotConfirmed` shows it, and is expected to fail. The third option above was tried: it makes that assertion hold, and the other 352 tests of the package pass.
-It stays rejected. By calculation, a pipeline of small writes on a router that uses a quarter of its memory would fail for minutes after each failover, one window per timeout, until it has delivered 8 MiB.
+The last option's rejection costs most. By calculation, the conflicting writes of a deep pipeline on a router that uses a quarter of its memory fail, one window per timeout, until it pauses or the memory is free, which can take minutes after a failover.
+Two models kept the exemption for that reason. It was removed because an error can be retried, and a lost write cannot. `DelayedCloseTest.backlogThatTheRouterHasNoMemoryToReadIsNotConfirmed` failed with it.
 
 **Tests.** `DelayedCloseTest`. Two tests of `CloseDetectorTest` relied on the proof that lost writes. `streamThatNeededAProofBeforeALagLosesNoWrite` now requires that no such write runs, and keeps its old assertion as an expected failure of marker-2.
 `streamThatHasMissedAProofKeepsAProbeUntilItEnds` first streams past the delayed close, and has the same assertions.

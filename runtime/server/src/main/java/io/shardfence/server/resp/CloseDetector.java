@@ -392,13 +392,9 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
         unreadNs = 0;
     }
 
-    /**
-     * Returns whether a close that this router has delayed may still be unread. A connection without memory to read on is exempt from
-     * its own backpressure: each write that failed would stop its reading again, so none would ever get a proof.
-     */
+    /** Returns whether a close that this router has delayed, by a stall or by not reading, may still be unread. */
     private boolean mayHideDelayedClose() {
-        return readBytes < stalledCloseOffset
-                || (readBytes < unreadCloseOffset && channel.config().isAutoRead());
+        return readBytes < stalledCloseOffset || readBytes < unreadCloseOffset;
     }
 
     /**

@@ -3,7 +3,6 @@ package io.shardfence.server.resp;
 import static io.shardfence.server.resp.TestConnection.encodeCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shardfence.fakes.KnownBugs;
 import io.shardfence.transport.MemoryBudget;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -76,8 +75,7 @@ class DelayedCloseTest {
         connection.runLoop(200);
 
         assertThat(connection.channel.config().isAutoRead()).isFalse();
-        KnownBugs.expectFailure(
-                "known-2", () -> assertThat(keyspace.getPendingCount()).isZero());
+        assertThat(keyspace.getPendingCount()).isZero();
     }
 
     /** A busy connection is never silent, but no backlog arrives this slowly. */
