@@ -23,41 +23,46 @@ Figures are of 0.7.0 or its development builds, unless they name another version
 | Damage | A node exits on a failed sync, on corruption with fewer than three replicas, and on a second corruption while `damaged/` exists. One shard without an intact peer blocks that server's rebuilds. |
 | Damage | A shard with no undamaged replica can be salvaged, but is not repaired in place. |
 | Rows | A row that is missing or outdated on one replica is read so from that replica by `GET` and `snapshot`, until a scrub, move or backup compares it. Rows of 0.6.2 and earlier have no checksum until they are overwritten. |
-| Rows | The comparison of a new replica leaves out staged copies, delete records and metadata. A voter that is rebuilt in place discards its rows before any comparison, so in the model two such rebuilds in a row spread a row that one replica lacks. A disputed range stays blocked while a voter is down. |
-| RESP | A half-close behind a fast backlog [once undid](bugs/half-close-proofs.md) a later write in 2 of 24 trials. One cause is fixed, but 180 later trials did not show the loss even without that fix. Pipelined writers of shared keys reach 0.2 to 0.33 of the throughput of private keys; [by reasoning](decisions/router-threads.md#shared-keys), the proofs allow 0.4 to 0.6. |
-| RESP | Hundreds of clients that each stall after 3 MiB block a router's large values for over a minute. `MGET` replies that together exceed the memory for connections end one after another. One connection's `RANGE`, `SCAN` and `DBSIZE` run one at a time. |
+| Rows | The comparison of a new replica leaves out staged copies, delete records and metadata. A voter that is rebuilt in place discards its rows before any comparison if its disk lacks twice the store's size, or its shard has two replicas. A disputed range stays blocked while a voter is down, and a wrong leader does not hand over meanwhile. |
+| RESP | Pipelined writers of shared keys reach 0.2 to 0.33 of the throughput of private keys; [by reasoning](decisions/router-threads.md#shared-keys), the proofs allow 0.4 to 0.6. |
+| RESP | Waits for memory on the peer and HTTP ports have no timeout. `MGET` replies that together exceed the memory for connections end one after another. One connection's `RANGE`, `SCAN` and `DBSIZE` run one at a time. |
 | RESP | A value that `GETDEL` or `SET GET` returned stays in the shard's write records until that router's next write to the shard. |
 | Commit witnesses | An upgraded shard has none before its first leader. In one run they added 1 to 24% to the median of writes, and 15 to 49% to their p99. |
 | Users | Roles have no key prefixes. Reads and writes of rows are not audited, and the records of `export`, `import` and `snapshot` come from the command. The client's jar is not published. |
 | Monitoring | No metric has the timeouts of Java clients, or the latency of `SCAN` and `RANGE`. |
-| Backup | No backup runs during a full one. An unconfirmed shard stays so until `backup --full`. |
+| Backup | No backup runs during a full one. `verify DIR` does not know that a snapshot file is unconfirmed. The files of a failed merge [stay](bugs/backups-9.md) if the leader changes just then, or if a paused merge is aborted. |
 | Backup | Verifications and merges follow `--server-rate`, but not the latency budget. An export runs on one thread. |
 | Loads | `import` and `restore DIR` need their command until the end. The pin of a restore whose command was closed stays. Each segment of an import fails its shard's open watches. |
 | Repair | Above a mean of 12 copysets a server, a repair copies up to 1.5 times the lost replicas. |
 | Upgrades | The first start after 0.6.2 needs up to 32 MiB for a copy of the newest log segment, and its warning understates that. |
 | Volumes | Seen once under overload: reads were `UNAVAILABLE` [just after](decisions/check-0.7-volumes.md#unexplained) `restore --volumes` had exited 0. A power cut a second after a restore that one node missed needs the command again. A sole coordinator that is restored with a cluster file which names a later one waits for that one. |
-| Coordinators | A shard without a leader blocks `recover --coordinators` until `recover --lost-nodes`. A server that misses two recoveries must be emptied, as in seed 52,000,268 of `CoordinatorLossRun`. Empty coordinators lose settings, outcomes, the audit log and known repositories. |
+| Coordinators | A shard without a leader blocks `recover --coordinators` until `recover --lost-nodes`. Empty coordinators lose settings, outcomes and the audit log. |
 | Coordinators | After a power cut, one broken link between two of three coordinators, or between two servers that share half of the witness shards, keeps the whole cluster from serving. If half of the witness shards are lost for good, no stop is OK. |
 | Upgrades | No test fails if a new change lacks its gate. |
-| Backup | The first backup after an upgrade, a recreation or the loss of all coordinators cannot notice a mount that is missing on every machine. |
+| Backup | The first backup of a recreated cluster, or after a loss of all coordinators below cluster version 9, cannot notice a mount that is missing on every machine. |
 | Scale | A search of the balancer, a measurement of the disks and the last step of `status` [visit all shards](decisions/leader-at-scale.md): 5 to 40 ms with 10,000, and up to 110 in cold code. Creating such a cluster takes one turn of 0.3 s. A router has a connection to every server. |
 | Slow servers | A server that is slow but alive keeps its replicas. On 400 one-core machines one had a part in 40 to 70% of the slowest writes, which took up to 5.7 s. On noisy machines servers judge themselves slow and normal in turn, which caused 20 shard elections a second among 950. A coordinator that judges itself slow still wins elections, and then hands over. |
 | Unexplained | With 4,000 shards a restore transferred nothing in its first 55 of 76 s, and a full backup spent 55 of 82 s on its last third. The slowest stop there took 783 ms. On 950 servers one chunk of a reshard took 18 s longer than the others. On 12 noisy servers one write took 10 s during a repair, and a repair during a rebalance 64 s. |
 | Bench | `bench` has no timeout for RESP, so it does not finish beside a paused server. Its preload gives up after five passes if a slow replica refuses writes, as for 6,716 of 18.9 million rows in one run. |
 | RESP | Clients that send one command at a time get no backpressure while a router connects. On 12 just-started servers whose hosts withheld 20 to 55% of their time, 2.6% of the first 10 s failed. TLS handshakes of the RESP and HTTP ports do not yield. |
 | RESP | On an overloaded machine, a half-closed pipeline of 20,000 writes once had only 1,024 applied. The likely cause is by design: an end of input 50 ms after the last command counts as a client's timeout. At twice the sustainable rate, 12% of the writes there ended `UNKNOWN`. |
-| Prune | One server deletes the files, and the job shows no progress while the servers read. A schedule does not verify the replaced layers of older kept backups again. Files of interrupted uploads stay while their layer is needed. |
-| Backup | A cut needs all shards within one pause. With 10,000 shards on one overloaded machine, 7 of 8 default backups got theirs, and up to 2.4% of the RESP writes timed out meanwhile. The eighth exited 75. A notice says that a cut "needed" a pause that it only took over from an earlier backup. By reading, a smaller merge can displace the result of `merge --all`, which loses no row. |
+| Prune | One server deletes the files, and the job shows no progress while the servers read. A schedule reads an older kept backup again only when it deletes the one before it. Files of interrupted uploads stay while their layer is needed. |
+| Backup | A cut needs all shards within one pause. With 10,000 shards on one overloaded machine, 7 of 8 default backups got theirs, and up to 2.4% of the RESP writes timed out meanwhile. The eighth exited 75. A notice says that a cut "needed" a pause that it only took over from an earlier backup. |
 | HTTP | By reading, a large import can take 500 MiB of the node's heap. |
-| Lost nodes | If donor and recipient both lose a move, its range reads as empty until an operator imports the saved rows. A shard without a survivor cannot be recreated: no backup succeeds, and the remedy is `salvage` into a new cluster. |
-| Lost nodes | A node that was declared lost, but only cut off, serves until it reaches a survivor. |
+| Lost nodes | If donor and recipient both lose a move, its range refuses requests until an operator imports the saved rows and accepts the loss. No alert names such a range, and the model has none. A shard without a survivor cannot be recreated: no backup succeeds, and the remedy is `salvage` into a new cluster. |
+| Lost nodes | A node that was declared lost, but only cut off, serves until it reaches a survivor. That notice is not durable, and cannot reach a node with the certificate of a removed CA, or of 0.6.2 or earlier. |
 | Lost nodes | The operator must know whether a donor's saved rows or the backup are newer. `recover --coordinators` waits for replaced coordinators until they are deleted from the cluster file. |
-| Old disks | A shard of one replica on an old disk has lost its later writes without a warning. By reading, its former server on an old disk can serve until it receives the topology, if the present one is down. With every replica and witness of a shard on an old disk, `health` passes while moves hang and some keys fail. |
+| Old disks | A shard of one replica on an old disk has lost its later writes without a warning. So has a shard with every replica and witness on an old disk, if it has lost no move. |
 | Users | A node that has missed a removal, or is empty, serves that credential the rows that it can reach, and its own routes, until it hears of the change. `POST /v1/restore/volumes` lists no credential files if the snapshots predate the first change of users. |
 | Recovery | A group of three still [waits](../docs/internals/recovery.md) if a second replica crashes within 2 minutes of a silent death, or if one of three machines that each run a coordinator and a server stays off after all stopped. |
 | Store | A long reader pins other ranges too if its changed rows do not fit twice. Opening a rebuilt replica scans metadata on the event loop. An ingestion waits for a compaction. Some aborts are followed by 300 MiB of compaction. At 40,000 table files, each flush and each ingestion of a moved chunk takes [50 to 100 ms](decisions/dense-servers.md). |
 | Splits | A shard visits each of its occupied chunks in one turn. The mean chunk stays between 48 and 96 MiB. The reads that measure the halves go on under a hold. |
 | Backup | One write took 400 ms during `backup --output` at 400 shards; the cause is unknown. |
+| Placement | The check of an import's room ignores a running removal, and the reverse. Under short terms, a very large cluster [does not try](decisions/placement-timers.md) every server for an exchange of replicas. |
+| Copies | A copy [restarts](decisions/change-confirmation.md) if its recipient accepts no batch for 262,144 entries with deletes, conditional writes or transactions, and the donor's leader then changes. A throttled reshard never catches up if its holds [admit more](bugs/aging-6.md) than 5/8 of what it may send between them. |
+| Clients | Over 2 MiB of one shard's large results in flight during a failover can [end `UNKNOWN`](bugs/resp-6.md). Each replica keeps up to 4 MiB of results, [without a limit for the server](bugs/resp-3.md). A batch at every limit at once [can be `INVALID`](bugs/resp-8.md). |
+| Store | A torn page of the manifest still needs a rebuild in the [moment](decisions/manifest-tail.md) after RocksDB begins a new manifest. Table files that 0.7.0 moved keep checksums without their offset until they are compacted. |
+| Users | The HTTP route of `user remove`, and its `--json`, name no node that has missed the removal. |
 | Placement | Retired shards keep their empty replicas. Shards on the same servers still exchange chunks. |
 | Placement | By reading, a full server with 16 or more shards that rules pin can keep other full servers from shedding chunks. In one run on an overloaded machine, no move committed for 60 s until the load ended. |
 | Page | Only the latest 100 to 200 ended jobs are listed. |
@@ -126,6 +131,9 @@ Since 0.5.0, the fixes have [cost](measurements/releases.md#one-build-against-an
 
 Since 0.6.2, a full backup takes 45% more CPU time and a `SET` about half more, and write p99 is 2 ms higher without a job and up to 12 ms during one ([figures](../docs/performance.md#jobs)). `archive` was last compared with 0.6.2 [before most speed work](decisions/cost-of-explicit-history.md).
 Stops among 400 processes took about 1 s, against 0.2 s before nodes were verified, on another saturated machine. On one machine the two builds took 1.75 and 0.99 s, once each. The cause is unknown.
+
+Since 0.7.0, each of these fixes has a cost that was not timed: [two more syncs](decisions/manifest-tail.md) for each flush and compaction, a [confirmation](decisions/change-confirmation.md) in the freeze of a chunk with conditional writes, a log entry after each stop,
+up to four entries a second for each [repository job](decisions/job-progress.md), and a checkpoint before each rebuild in place.
 
 ## Not built
 
