@@ -32,7 +32,7 @@ class DataLimitsTest {
     static final TestCluster CLUSTER = new TestCluster(new LocalClusterOptions(1, 3, null, layout -> {}));
 
     private final ShardfenceClient client =
-            ShardfenceClient.connect(CLUSTER.getLocalCluster().getClusterFile(), Duration.ofSeconds(120));
+            ShardfenceClient.connect(CLUSTER.getLocalCluster().getClusterFile(), Duration.ofMinutes(2));
 
     @AfterEach
     void closeClient() {
