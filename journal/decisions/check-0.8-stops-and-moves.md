@@ -14,7 +14,7 @@ A model that did not write these fixes read them and tested them on real process
 | Test | Result |
 |---|---|
 | 150 s of recorded load with kills, pauses, partitions and wrong disks, 53 terms and 37 changes of ownership | The checker passed, with one late answer of 3.3 s as a lead. |
-| Two runs of 70 s: 210 stops of three kinds, many of which timed out, beside 47 step-downs, paused servers and reshards | No node exited or logged an error. Each of 150 stops with an OK was safe in the next status. The second run also had 5,300 outcome queries. |
+| Two runs of 70 s: 207 stops of three kinds, many of which timed out, beside 47 step-downs, paused servers and reshards | No node exited or logged an error. Each of 150 stops with an OK was safe in the next status. The second run also had 5,300 outcome queries. |
 | From 0.7.0: snapshot windows in a mixed cluster, both command lines, a rollback of the coordinator under a hold, `upgrade finalize` during a reshard, a server's restart in a window | 42,400 acknowledged `INCR`s and 3,000 rows were right, and no copy restarted. |
 | `user rotate --grace 0` of the caller's own user, ten times, and once with a lost reply | A file always had the valid password. |
 | Tokens in `AUTH` and `HELLO`, and descriptors as the output of `export`, `snapshot`, `backup` and `--password-file` | All were refused. |
