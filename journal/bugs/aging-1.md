@@ -13,7 +13,8 @@
 
 **Cost.** A rolling restart can wait for as long as the backup's uploads take, and without limit for a paused backup. The reply names the job.
 
-**Not fixed.** Two crashes among one shard's replicas still lose the cut, as does a move of two replicas that began before it. Servers of 0.7.0 report no cuts, so the restarts of that upgrade are not protected.
+**Still open.** Two crashes among one shard's replicas still lose the cut, as does a move of two replicas that began before it. Servers of 0.7.0 report no cuts, so the restarts of that upgrade are not protected.
+`CrashedCutTest` shows the two crashes, and is expected to fail. A fix must keep the cut on disk, which the option below would.
 
 **Rejected,** by reading: a checkpoint of each cut, as a rebuild's source has. It must be made at the cut, because RocksDB cannot checkpoint an older snapshot. Each one flushes the memtable on the writer thread, and a server has 30 or more replicas.
 Every backup would so add that many files to level 0 while writes are paused, and the write throttle begins at 16.

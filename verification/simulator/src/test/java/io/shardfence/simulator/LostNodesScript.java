@@ -185,6 +185,11 @@ final class LostNodesScript {
                 .filter(member -> member.isRunning() && !lostNodes.contains(member))
                 .findFirst()
                 .orElseThrow();
+        sendRequest(node, lostNodes, isDryRun, callback);
+    }
+
+    /** {@code node} runs the request. */
+    void sendRequest(SimulatedNode node, List<SimulatedNode> lostNodes, boolean isDryRun, Consumer<Message> callback) {
         LostNodesRequest request = LostNodesRequest.newBuilder()
                 .addAllNodes(
                         lostNodes.stream().map(lost -> lost.getInfo().getName()).toList())

@@ -1,0 +1,79 @@
+package io.shardfence.simulator;
+
+import static io.shardfence.protocol.wire.OperationKind.OPERATION_KIND_GET;
+import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.shardfence.client.DataResult;
+import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.Outcome;
+import io.shardfence.simulator.cluster.ClusterShape;
+import io.shardfence.simulator.cluster.SimulatedClient;
+import io.shardfence.simulator.cluster.SimulatedCluster;
+import io.shardfence.simulator.cluster.SimulatedNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** A scripted cluster with {@link LostNodesScript#KEY_COUNT} rows, for tests of whether it serves again after a fault. */
+abstract class OutageScenario {
+    static final long TIMEOUT_MS = 30_000;
+
+    LostNodesScript script;
+    SimulatedCluster cluster;
+
+    void startCluster(ClusterShape shape) {
+        script = new LostNodesScript(1, shape);
+        cluster = script.cluster;
+    }
+
+    /** Reads all keys at once from a new client, and returns how many have a value within {@link #TIMEOUT_MS}. */
+    long countReadableRows() {
+        SimulatedClient reader = cluster.startClient();
+        List<DataResult> results = new ArrayList<>();
+        for (int key = 0; key < LostNodesScript.KEY_COUNT; key++) {
+            var unused = reader.client()
+                    .execute(
+                            OPERATION_KIND_GET,
+                            LostNodesScript.createKey(key),
+                            ByteString.EMPTY,
+                            TIMEOUT_MS,
+                            results::add);
+        }
+        script.simulation.waitUntil("every read has returned", () -> results.size() == LostNodesScript.KEY_COUNT);
+        reader.process().crash();
+        return results.stream()
+                .filter(result -> result.status() == DataResult.Status.OK)
+                .count();
+    }
+
+    String describeNodes() {
+        return cluster.getAllNodes().stream().map(SimulatedNode::describeState).collect(Collectors.joining("\n"));
+    }
+
+    Outcome runCommand(Command command) {
+        return Operators.runCommand(script.simulation, command, TIMEOUT_MS);
+    }
+
+    void requireOk(Command command) {
+        Outcome outcome = runCommand(command);
+        assertThat(outcome.getStatus()).as("%s", outcome).isEqualTo(OUTCOME_STATUS_OK);
+    }
+
+    List<SimulatedNode> getNodes(Integer... ids) {
+        return List.of(ids).stream().map(cluster::getNode).toList();
+    }
+
+    List<SimulatedNode> listReplicas(int shard) {
+        return cluster.getTopology().getShards(shard).getReplicasList().stream()
+                .map(cluster::getNode)
+                .toList();
+    }
+
+    List<SimulatedNode> listServersWithoutReplica(int shard) {
+        return script.listServers().stream()
+                .filter(server -> !listReplicas(shard).contains(server))
+                .toList();
+    }
+}
