@@ -72,7 +72,7 @@ public final class StatusCommand extends ClusterCommand {
         printResult(
                 ErrorReply.newBuilder()
                         .setOutcome(outcome)
-                        .addAllWaitingGroups(groups)
+                        .addAllWaitingGroups(RecoveryAdvice.replaceBootstrapAdvice(groups, outcome))
                         .build(),
                 () -> OutcomeText.describeOutcome(outcome)
                         + (listsGroups ? "\n" + WaitingGroups.describeGroups(groups) : "")

@@ -1,6 +1,7 @@
 package io.shardfence.protocol;
 
 import io.shardfence.protocol.wire.DiskEvidence;
+import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.WaitingGroup;
 import io.shardfence.protocol.wire.WaitingReplica;
 import java.util.ArrayList;
@@ -15,6 +16,8 @@ public record RecoveryAdvice(IntFunction<String> nodeNames, IntPredicate isKnown
     public static final String COORDINATORS_COMMAND = "`recover --coordinators`";
 
     private static final String TRUST_COMMAND = "`shardfence recover --trust-disks`";
+    private static final String BOOTSTRAP_REMEDY =
+            "its log is empty. If the cluster is new, restart the coordinators with --bootstrap. Otherwise ";
     private static final String OUTDATED_DISK_REMEDY =
             "its disk is an old volume snapshot, so it needs the other replicas to run on their current"
                     + " disks. To go back to the snapshots, stop all nodes, restore every volume again, and run `shardfence restore --volumes`. If the"
@@ -23,6 +26,18 @@ public record RecoveryAdvice(IntFunction<String> nodeNames, IntPredicate isKnown
 
     public static String formatLostNodesCommand(Collection<String> names) {
         return "`shardfence recover --lost-nodes " + String.join(",", names) + " --dry-run`";
+    }
+
+    /** An empty replica does not know that the servers have a history, but the refusal {@code outcome} may say so. */
+    public static List<WaitingGroup> replaceBootstrapAdvice(List<WaitingGroup> groups, Outcome outcome) {
+        if (!outcome.getReason().contains(COORDINATORS_COMMAND)) {
+            return groups;
+        }
+        return groups.stream()
+                .map(group -> group.getRemedy().startsWith(BOOTSTRAP_REMEDY)
+                        ? group.toBuilder().setRemedy(outcome.getReason()).build()
+                        : group)
+                .toList();
     }
 
     public WaitingGroup describeWait(int node, WaitingReplica waiting) {
@@ -173,8 +188,7 @@ public record RecoveryAdvice(IntFunction<String> nodeNames, IntPredicate isKnown
                     + " goes on from the remaining replica, and may lose acknowledged data";
         }
         return waiting.getGroup() == Groups.COORDINATOR && empty.contains(node)
-                ? "its log is empty. If the cluster is new, restart the coordinators with --bootstrap. Otherwise "
-                        + remedy
+                ? BOOTSTRAP_REMEDY + remedy
                 : remedy + ". If they are lost, restore a backup into a new cluster";
     }
 

@@ -8,6 +8,7 @@ import io.shardfence.httpapi.InvalidInputException;
 import io.shardfence.protocol.Histories;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.Queries;
+import io.shardfence.protocol.RecoveryAdvice;
 import io.shardfence.protocol.Users;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
@@ -111,7 +112,7 @@ record AdminHandlers(ClusterClient client, Supplier<List<WaitingGroup>> waitingG
     private Message addWaitingGroups(Message body) {
         if (body instanceof ErrorReply error
                 && error.getOutcome().getStatus() == OutcomeStatus.OUTCOME_STATUS_RETRYABLE) {
-            return error.toBuilder().addAllWaitingGroups(waitingGroups.get()).build();
+            return error.toBuilder().addAllWaitingGroups(RecoveryAdvice.replaceBootstrapAdvice(waitingGroups.get(), error.getOutcome())).build();
         }
         return body;
     }
