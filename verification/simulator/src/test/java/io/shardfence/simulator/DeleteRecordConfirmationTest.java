@@ -3,6 +3,7 @@ package io.shardfence.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.checker.OperationType;
+import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.wire.BackupEvent;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.OutcomeStatus;
@@ -13,7 +14,9 @@ import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.RuleSet;
 import io.shardfence.simulator.cluster.SimulatedNode;
 import io.shardfence.simulator.fault.WrongRows;
+import java.util.Optional;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -52,6 +55,30 @@ class DeleteRecordConfirmationTest extends WrongRowScenario {
         moveAllChunks();
 
         assertThat(getServers()).noneMatch(this::allowsIncrement);
+    }
+
+    @Test
+    void scrubFindsARecordThatOneReplicaLacks() {
+        deleteRowsAfterBackup(256, 2);
+        SimulatedNode leader = getLeader();
+        leader.markWrongRows();
+        leader.getStateStore().delete(WrongRows.listDeleteRecordKeys(leader, 0).get(0));
+
+        Command.Builder scrub = Command.newBuilder().setId("scrub");
+        scrub.getStartScrubBuilder();
+        simulation.requireOutcome(scrub.build(), OutcomeStatus.OUTCOME_STATUS_OK);
+        simulation.waitWhile(() -> Optional.of(simulation.readStatus().getScrub())
+                .filter(status -> status.getPendingShardCount() > 0)
+                .map(String::valueOf));
+        simulation.getScheduler().runFor(30_000);
+
+        assertThat(getServers())
+                .filteredOn(node -> !node.equals(leader))
+                .allSatisfy(node ->
+                        assertThat(WrongRows.listDeleteRecordKeys(node, 0)).hasSize(2));
+        KnownBugs.expectFailure(
+                "known-14",
+                () -> assertThat(WrongRows.listDeleteRecordKeys(leader, 0)).hasSize(2));
     }
 
     private void deleteRowsAfterBackup(int pageBytes, int deleteCount) {

@@ -7,6 +7,7 @@ import io.shardfence.client.DataResult;
 import io.shardfence.client.DataResult.Status;
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeDisk;
+import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.PositionSet;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.Steps;
@@ -167,6 +168,29 @@ class IncompleteRangesTest {
     }
 
     /** The job's rule keeps the balancer from moving the range on. */
+    @Test
+    void newerRowWinsAlthoughTheOlderSourceIsImportedFirst() {
+        ByteString savedValue = servers.get(0).getDisk().getSavedRows().values().stream()
+                .flatMap(List::stream)
+                .filter(row -> row.getKey().equals(lostKey))
+                .findFirst()
+                .orElseThrow()
+                .getValue();
+        ByteString backupValue = ByteString.copyFromUtf8("older");
+        client.markAsImporter();
+
+        for (ByteString value : List.of(backupValue, savedValue)) {
+            assertThat(execute(OperationKind.OPERATION_KIND_SET_IF_ABSENT, lostKey, value)
+                            .isFailure())
+                    .isFalse();
+        }
+
+        DataResult result = readKey(lostKey);
+        assertThat(result.status()).isEqualTo(Status.OK);
+        KnownBugs.expectFailure(
+                "known-8", () -> assertThat(result.value().toStringUtf8()).isEqualTo(savedValue.toStringUtf8()));
+    }
+
     private void reshard(String id, String range, int shard) {
         script.runRequest(AdminRequest.newBuilder().setCommand(Commands.createReshard(id, range, shard)));
         script.runRequest(AdminRequest.newBuilder().setCommand(Commands.createStart("start-" + id)));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.checker.OperationType;
 import io.shardfence.fakes.Commands;
+import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.Command;
@@ -170,6 +171,36 @@ class LearnerComparisonTest extends WrongRowScenario {
                 .doesNotContain(source.getId());
         assertThat(origins)
                 .containsExactlyInAnyOrder(source.getId(), goodReplicas.get(1).getId());
+    }
+
+    @Test
+    void voterThatWasDownAtThePromotionKeepsItsRowsUntilAComparison() {
+        startWithMissingRow(1);
+        cluster.getNetwork()
+                .addFilter(
+                        (sender, receiver, lane, message) -> !message.getScrub().hasRequestsPass());
+        SimulatedNode leavingVoter = goodReplicas.get(0);
+        leavingVoter.getProcess().crash();
+        removeServer(leavingVoter);
+        waitUntilReplaced(List.of(leavingVoter));
+        goodReplicas.get(1).getProcess().crash();
+        assertThat(getReplicas().stream().filter(SimulatedNode::isRunning))
+                .hasSize(2)
+                .allSatisfy(node -> assertThat(readRows(node, 0)).hasSize(KEY_COUNT - 1));
+
+        leavingVoter.start();
+        assertThat(readRows(leavingVoter, 0)).isEqualTo(expected);
+        simulation.getScheduler().runFor(60_000);
+
+        boolean keepsRows = readRows(leavingVoter, 0).equals(expected)
+                || leavingVoter.getDisk().hasDiscardedStores()
+                || leavingVoter.getDisk().hasArchivedDiscardedStores()
+                || !leavingVoter.getDisk().getSavedRows().isEmpty();
+        KnownBugs.expectFailure(
+                "known-9",
+                () -> assertThat(keepsRows)
+                        .as("the voter has %d rows", readRows(leavingVoter, 0).size())
+                        .isTrue());
     }
 
     private int readSpareCount() {

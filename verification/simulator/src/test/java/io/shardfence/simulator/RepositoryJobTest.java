@@ -591,7 +591,8 @@ class RepositoryJobTest {
 
         assertThat(requests).extracting(TakeCut::getAttempt).containsOnly(1);
         assertThat(simulation.readJob("first").getNoticesList()).anyMatch(notice -> notice.contains("needed a pause"));
-        assertThat(simulation.readJob("second").getNoticesList()).noneMatch(notice -> notice.contains("needed a pause"));
+        assertThat(simulation.readJob("second").getNoticesList())
+                .noneMatch(notice -> notice.contains("needed a pause"));
         assertThat(requests.get(0).getMaxPauseMs()).isBetween(raisedPauseMs / 2, raisedPauseMs);
         simulation.checkHistory();
     }

@@ -10,8 +10,10 @@ import io.shardfence.client.DataResult;
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeDisk;
 import io.shardfence.fakes.FakeNetwork;
+import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.Histories;
+import io.shardfence.protocol.Users;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.BackupScheduleState;
@@ -642,6 +644,23 @@ class VolumeMarkerTest {
         restore.getRestoreVolumesBuilder().setAcceptDataLoss(true);
 
         assertThat(requireOk(restore.build()).getExcludedNodesList()).hasSize(2);
+    }
+
+    @Test
+    void credentialFileThatWasRetiredAfterTheSnapshotsStaysRetiredAndValidUsersAreListed() {
+        takeSnapshots();
+        Command.Builder retire = Command.newBuilder().setId("retire");
+        retire.getRemoveUserBuilder().setName(Users.RESP_PASSWORD);
+        requireOk(retire.build());
+        assertThat(Users.listNames(cluster.getTopology().getUserTable())).doesNotContain(Users.RESP_PASSWORD);
+
+        Outcome outcome = restoreCluster();
+
+        assertThat(readValue()).contains("before");
+        List<String> validUsers = Users.listNames(cluster.getTopology().getUserTable());
+        KnownBugs.expectFailure("known-22", () -> assertThat(validUsers).doesNotContain(Users.RESP_PASSWORD));
+        KnownBugs.expectFailure(
+                "known-22", () -> assertThat(outcome.getUsersList()).isEqualTo(validUsers));
     }
 
     private void restoreUnmarkedVolumes() {

@@ -273,7 +273,8 @@ final class BackupCutter {
     private void logCut(CutRounds.Result result) {
         job.releaseHold();
         // A raised pause may come from an earlier backup, and a fast first attempt has not needed it.
-        boolean isFastFirstAttempt = editAttempts().getAttemptCount() == 1 && result.durationMs() <= spec.getMaxPauseMs();
+        boolean isFastFirstAttempt =
+                editAttempts().getAttemptCount() == 1 && result.durationMs() <= spec.getMaxPauseMs();
         if (pause.getPauseMs() > spec.getMaxPauseMs() && !isFastFirstAttempt) {
             job.addNotice("the cut needed a pause of up to " + pause.getPauseMs() + "ms, and attempt "
                     + editAttempts().getAttemptCount() + " succeeded in " + result.durationMs()

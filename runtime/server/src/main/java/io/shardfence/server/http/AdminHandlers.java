@@ -112,7 +112,9 @@ record AdminHandlers(ClusterClient client, Supplier<List<WaitingGroup>> waitingG
     private Message addWaitingGroups(Message body) {
         if (body instanceof ErrorReply error
                 && error.getOutcome().getStatus() == OutcomeStatus.OUTCOME_STATUS_RETRYABLE) {
-            return error.toBuilder().addAllWaitingGroups(RecoveryAdvice.replaceBootstrapAdvice(waitingGroups.get(), error.getOutcome())).build();
+            return error.toBuilder()
+                    .addAllWaitingGroups(RecoveryAdvice.replaceBootstrapAdvice(waitingGroups.get(), error.getOutcome()))
+                    .build();
         }
         return body;
     }
