@@ -30,6 +30,9 @@ final class S3Stub implements AutoCloseable {
     /** Each answers one request, which has no effect. The empty string lets a request pass. */
     final Queue<String> refusals = new ConcurrentLinkedQueue<>();
 
+    /** Whether a refusal closes the connection without reading the request's body. */
+    volatile boolean refusesBeforeBody;
+
     private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
     private final int faultIndex;
     private final UnaryOperator<String> fault;
@@ -79,10 +82,9 @@ final class S3Stub implements AutoCloseable {
             headers.put(line.split(": ", 2)[0], line.split(": ", 2)[1]);
         }
         String refusal = refusals.poll();
-        if (headers.containsKey("Expect")) {
-            if (refusal != null) {
-                return refusal;
-            }
+        if (refusal != null && (refusesBeforeBody || headers.containsKey("Expect"))) {
+            return refusal;
+        } else if (headers.containsKey("Expect")) {
             socket.getOutputStream().write("HTTP/1.1 100 Continue\r\n\r\n".getBytes(ISO_8859_1));
         }
         StringBuilder body = new StringBuilder();
