@@ -78,6 +78,18 @@ class RangeInstantTest {
     }
 
     @Test
+    void queryWhoseStoreCallWaitsEndsEarlyAndKeepsItsInstant() {
+        writeRows(20, 2_000);
+        simulation.getCluster().findShardLeader(0).orElseThrow().getDisk().stallReads(200);
+
+        List<String> result = readRange(false, false, () -> {});
+
+        assertThat(result).filteredOn(MARKERS::contains).hasSize(1);
+        assertThat(result).filteredOn(key -> !MARKERS.contains(key)).isEqualTo(keys);
+        assertThat(pageCount).isEqualTo(2);
+    }
+
+    @Test
     void instantRestartsAfterAFailover() {
         writeRows(100, 2_000);
 

@@ -26,6 +26,12 @@ final class KeyScans {
     /** 8 MiB of small rows, or 32 MiB of the largest, which a disk reads well within a router's timeout. */
     private static final int MAX_STORE_CALL_COUNT = 32;
 
+    /**
+     * A query that can retain its snapshot ends after this time. Under load each call waits behind those of other queries, which the
+     * {@code ReadScheduler} has admitted as one read each, so all would outlast their timeouts.
+     */
+    private static final long MAX_DURATION_MS = 50;
+
     private static final int MAX_RETAINED_COUNT = 1_024;
     /** Above the time for which a router may wait for memory between two pages. */
     private static final long IDLE_TIMEOUT_MS = 30_000;
@@ -99,6 +105,7 @@ final class KeyScans {
         private final ScanKeys request;
         private final SharedSnapshot snapshot;
         private final int maxBytes = server.rules().getMaxPageBytes();
+        private final long startMs = server.env().scheduler().getNowMs();
         private final List<Row> rows = new ArrayList<>();
         private int byteCount;
         private int callCount;
@@ -146,7 +153,7 @@ final class KeyScans {
                 RowCursor next = addRows(page);
                 if (next == null || rows.size() == maxRowCount || byteCount >= maxBytes) {
                     releaseSnapshot(request.getSnapshotId());
-                } else if (callCount < MAX_STORE_CALL_COUNT) {
+                } else if (callCount < MAX_STORE_CALL_COUNT && !shouldYield()) {
                     readRange(getRemainder(next), maxRowCount, onPage);
                     return;
                 } else if (request.getRetainsSnapshot()) {
@@ -157,6 +164,10 @@ final class KeyScans {
                 }
                 onPage.accept(new RowPage(rows, next));
             });
+        }
+
+        private boolean shouldYield() {
+            return request.getRetainsSnapshot() && server.env().scheduler().getNowMs() - startMs >= MAX_DURATION_MS;
         }
 
         /** Returns the first row that the reply lacks, or null at the end of the range. */
