@@ -5,6 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.shardfence.api.local.LocalClusterOptions;
 import io.shardfence.cli.fixture.TestCluster;
+import io.shardfence.fakes.Commands;
+import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.RestoreRecord;
+import io.shardfence.protocol.wire.RestoreStage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -77,6 +82,23 @@ class RepeatedRestoreTest {
         assertThat(runRestore("--backup=" + backupId)).isEqualTo("resumed");
 
         assertThat(directory.resolve("restores")).isEmptyDirectory();
+    }
+
+    @Test
+    void backupWhoseDiscardWasInterruptedIsNotResumedByDefault() {
+        RestoreRecord latest = target.getAdmin().getStatus().getRestore();
+        Command.Builder discard = Commands.createRestoreBegin("discard", backupId, latest.getVersion()).toBuilder();
+        discard.getBeginRestoreBuilder()
+                .setRestoreId(latest.getRestoreId())
+                .setStage(RestoreStage.RESTORE_STAGE_DISCARDING);
+        assertThat(target.getAdmin()
+                        .executeCommand(discard.build())
+                        .getOutcome()
+                        .getStatus())
+                .isEqualTo(OutcomeStatus.OUTCOME_STATUS_OK);
+
+        assertThat(target.runJson(3, "restore", getRepositoryOption()).toString())
+                .contains("the restore of another backup");
     }
 
     private String runRestore(String option) {

@@ -1,5 +1,6 @@
 package io.shardfence.backup.job;
 
+import io.shardfence.protocol.wire.RestoreStage;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.backup.KeyCounter;
@@ -68,7 +69,10 @@ public final class RepositoryRestore implements RestoreSource {
             AdminClient admin, ShardfenceClient client, Repository repository, @Nullable String commandId)
             throws IOException, InterruptedException {
         RestoreRecord latest = admin.getBriefStatus().getRestore();
-        if (!Restores.isUnfinished(latest) && latest.getState() != RestoreState.RESTORE_STATE_FINISHED) {
+        // An operator who has begun to discard a restore has given up its backup.
+        if (Restores.isUnfinished(latest)
+                ? latest.getStage() == RestoreStage.RESTORE_STAGE_DISCARDING
+                : latest.getState() != RestoreState.RESTORE_STATE_FINISHED) {
             return Optional.empty();
         }
         Catalog catalog = new Catalog(repository);
