@@ -38,6 +38,9 @@ Figures are of 0.7.0 or its development builds, unless they name another version
 | Volumes | Seen once under overload: reads were `UNAVAILABLE` [just after](decisions/check-0.7-volumes.md#unexplained) `restore --volumes` had exited 0. A power cut a second after a restore that one node missed needs the command again. A sole coordinator that is restored with a cluster file which names a later one waits for that one. |
 | Coordinators | A shard without a leader blocks `recover --coordinators` until `recover --lost-nodes`. Empty coordinators lose settings, outcomes and the audit log. |
 | Coordinators | After a power cut, one broken link between two of three coordinators, or between two servers that share half of the witness shards, keeps the whole cluster from serving. If half of the witness shards are lost for good, no stop is OK. |
+| Upgrades | At cluster version 8, a shard whose disks are all from before a move blocks `stop` until `upgrade finalize`, and no message says so. |
+| Volumes | A cold start beside a server that has missed the end of the latest snapshot window [keeps the cluster down](bugs/seed-61001284.md) until `recover --resume-history`. |
+| Commands | A live `export` of a range that has lost rows exits 75, although no repetition helps. The admin routes take a null `grace_ms`, `volume_snapshots` or `release_after_ms` for an absent one. |
 | Upgrades | No test fails if a new change lacks its gate. |
 | Backup | The first backup of a recreated cluster, or after a loss of all coordinators below cluster version 9, cannot notice a mount that is missing on every machine. |
 | Scale | A search of the balancer, a measurement of the disks and the last step of `status` [visit all shards](decisions/leader-at-scale.md): 5 to 40 ms with 10,000, and up to 110 in cold code. Creating such a cluster takes one turn of 0.3 s. A router has a connection to every server. |

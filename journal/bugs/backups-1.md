@@ -9,3 +9,5 @@
   `RepositoryFaultTest` had a late write already, but repeated it only after the publication, and its backups skip `BackupSteps`.
 - **Cost.** Two more files for each backup. `cut` is about as large as the layer.
 - **What remains.** Below cluster version 9, a server of 0.7.0 that runs the publication still has the bug.
+
+The finder's script waited for the record to be rewritten, which no longer happens. A copy that applies the late PUT at the new `assembled` object passes; another model compared the two.

@@ -11,3 +11,5 @@
 **Tests.** `SalvageTest.incompleteRangeIsLostAlthoughItsRowsAreSaved` and `IncompleteRangesTest.scansAndBackupsFailAndSalvageNamesTheRange`.
 
 **Cost.** None.
+
+The finder's script waited for `health`, which now fails until the loss is accepted. A copy without that wait passes.

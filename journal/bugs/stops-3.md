@@ -7,3 +7,5 @@
 - **Rejected.** Logging the local prune's commit would not help without coordinators, or with the wrong cluster.
 - **Tests.** `PruneFallbackTest`. Its first test required the fallback while the coordinators are down, and now requires exit 75 and `--local`.
 - **Cost.** A script that prunes without a cluster file must pass `--local`.
+
+The finder's script waited for the fallback's notice, which no longer exists. A copy that aborts after the job's failure passes; another model compared the two.

@@ -1,6 +1,5 @@
 package io.shardfence.backup.job;
 
-import io.shardfence.protocol.wire.RestoreStage;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.backup.KeyCounter;
@@ -22,6 +21,7 @@ import io.shardfence.protocol.wire.KnownRepository;
 import io.shardfence.protocol.wire.LoadSpec;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.RestoreRecord;
+import io.shardfence.protocol.wire.RestoreStage;
 import io.shardfence.protocol.wire.RestoreState;
 import java.io.IOException;
 import java.util.Optional;
