@@ -14,6 +14,7 @@ import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.CheckReply;
 import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.RepositoryTask;
+import io.shardfence.protocol.wire.UpdateJobCommand;
 import io.shardfence.raft.RaftOptions;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.RuleSet;
@@ -29,10 +30,11 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Planned work takes two replicas of a shard away, while a backup has yet to upload that shard. */
+/** Planned work or a stall takes two replicas of a shard away, while a backup has yet to upload that shard. */
 class PendingCutTest implements SlowWorkers.Behavior {
     private static final String JOB = "backup";
     private static final long UPLOAD_DURATION_MS = 40_000;
+    private static final long STALL_DURATION_MS = 20_000;
 
     private final Simulation simulation = new Simulation(
             1,
@@ -41,6 +43,7 @@ class PendingCutTest implements SlowWorkers.Behavior {
             32);
     private final SimulatedCluster cluster = simulation.getCluster();
     private final MemoryRepository repository = new MemoryRepository(cluster, simulation.getRecorder());
+    private long uploadDurationMs = UPLOAD_DURATION_MS;
 
     @BeforeEach
     void beginUploads() {
@@ -62,7 +65,7 @@ class PendingCutTest implements SlowWorkers.Behavior {
 
     @Override
     public SlowWorkers.Work startUpload(String backupId, int shard) {
-        return new SlowWorkers.Work(UPLOAD_DURATION_MS, true, false, () -> {});
+        return new SlowWorkers.Work(uploadDurationMs, true, false, () -> {});
     }
 
     @Test
@@ -94,6 +97,81 @@ class PendingCutTest implements SlowWorkers.Behavior {
 
         assertFirstCutCommits();
         simulation.waitUntil("both servers have left", () -> listServers().size() == 3);
+    }
+
+    @Test
+    void uploadWaitsForAStalledServerThatHasOneOfTheLastTwoCuts() {
+        SimulatedNode holder = leaveTwoHolders().get(0);
+
+        holder.getProcess().pause();
+        resumeJob();
+        simulation.getScheduler().runFor(STALL_DURATION_MS);
+        assertThat(simulation.readJob(JOB).hasEndTimeUs()).isFalse();
+        holder.getProcess().resume();
+
+        assertFirstCutCommits();
+    }
+
+    @Test
+    void uploadWaitsForTheLinkBetweenTheLastTwoHolders() {
+        List<SimulatedNode> holders = leaveTwoHolders();
+
+        cluster.getNetwork().blockLink(holders.get(0).getId(), holders.get(1).getId());
+        cluster.getNetwork().blockLink(holders.get(1).getId(), holders.get(0).getId());
+        resumeJob();
+        simulation.getScheduler().runFor(STALL_DURATION_MS);
+        assertThat(simulation.readJob(JOB).hasEndTimeUs()).isFalse();
+        cluster.getNetwork().unblockAllLinks();
+
+        assertFirstCutCommits();
+    }
+
+    @Test
+    void backupTakesANewCutIfTheSilentHolderDoesNotReturn() {
+        leaveTwoHolders().get(0).getProcess().crash();
+        resumeJob();
+
+        simulation.getScheduler().runFor(UPLOAD_DURATION_MS);
+
+        assertThat(waitForJob(Job::hasEndTimeUs).getResult().getBackup().getBackup())
+                .isEqualTo("backup-00001");
+    }
+
+    @Test
+    void restartOfASilentHolderIsRefusedUntilAHeartbeatLacksTheCut() {
+        SimulatedNode holder = leaveTwoHolders().get(0);
+
+        holder.getProcess().pause();
+        simulation.getScheduler().runFor(STALL_DURATION_MS);
+        assertThat(checkRestart(holder).getSummary()).startsWith("backup job backup would lose its cut");
+
+        holder.getProcess().resume();
+        restartServer(holder);
+        assertThat(checkRestart(holder).getOk()).isTrue();
+    }
+
+    /** Pauses the job, restarts one replica of shard 0, and returns the two others. Later uploads are quick. */
+    private List<SimulatedNode> leaveTwoHolders() {
+        simulation.requireOutcome(
+                Commands.createJobUpdate(
+                        "pause", UpdateJobCommand.newBuilder().setJob(JOB).setPaused(true)),
+                OUTCOME_STATUS_OK);
+        uploadDurationMs = 1;
+        List<SimulatedNode> replicas = cluster.getTopology().getShards(0).getReplicasList().stream()
+                .map(cluster::getNode)
+                .toList();
+        restartServer(replicas.get(0));
+        return replicas.subList(1, 3);
+    }
+
+    private void restartServer(SimulatedNode server) {
+        server.getProcess().crash();
+        simulation.startCluster();
+        simulation.getScheduler().runFor(5_000);
+    }
+
+    private void resumeJob() {
+        simulation.requireOutcome(Commands.createResume("resume", JOB), OUTCOME_STATUS_OK);
     }
 
     private void assertFirstCutCommits() {

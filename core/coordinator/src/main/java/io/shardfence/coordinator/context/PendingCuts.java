@@ -5,6 +5,7 @@ import io.shardfence.coordinator.state.ActiveJob;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.CutId;
 import io.shardfence.protocol.wire.RepositoryJobRecord;
+import io.shardfence.protocol.wire.ServerHeartbeat;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
@@ -16,11 +17,14 @@ import java.util.Optional;
  * replica that confirms it. A backup that loses the cut of one shard discards the uploads of all. See journal/bugs/aging-1.md.
  */
 public final class PendingCuts {
-    private static final int REQUIRED_REPLICA_COUNT = 2;
+    public static final int REQUIRED_REPLICA_COUNT = 2;
 
     private PendingCuts() {}
 
-    /** Returns a backup that can still upload {@code shard}, but could not if {@code servers} restarted or gave up their replicas of it. */
+    /**
+     * Returns a backup that may still be able to upload {@code shard}, but might not if {@code servers} restarted or gave up their replicas
+     * of it. A silent server may have stalled or crashed, so its cut is protected, but does not replace that of another server.
+     */
     public static Optional<ActiveJob> findDependentJob(LeaderContext context, int shard, Collection<Integer> servers) {
         List<Integer> replicas = Topologies.listReplicas(context.state().getTopology(), shard);
         if (Collections.disjoint(replicas, servers)) {
@@ -31,14 +35,25 @@ public final class PendingCuts {
                 context.state().getTopology().getShards(shard).getTargetReplicasCount());
         return context.state().jobs.listRepositoryJobs().stream()
                 .filter(job -> findPendingCut(job.getRepositoryJob(), shard)
-                        .map(cut -> listHolders(context, cut, replicas))
+                        .map(cut -> replicas.stream()
+                                .filter(server -> mayHaveCut(context, server, cut))
+                                .toList())
                         .filter(holders -> holders.size() >= requiredCount
+                                && !Collections.disjoint(holders, servers)
                                 && holders.stream()
                                                 .filter(holder -> !servers.contains(holder))
+                                                .filter(context.liveness()::isReachable)
                                                 .count()
                                         < requiredCount)
                         .isPresent())
                 .findFirst();
+    }
+
+    /** Returns true until a heartbeat of {@code server} lacks {@code cut}, or its replicas are to be rebuilt. */
+    public static boolean mayHaveCut(LeaderContext context, int server, CutId cut) {
+        ServerHeartbeat heartbeat = context.liveness().findLatestHeartbeat(server);
+        return (heartbeat == null || heartbeat.getPinnedCutsList().contains(cut))
+                && !ServerStates.isLost(context, server);
     }
 
     private static Optional<CutId> findPendingCut(RepositoryJobRecord job, int shard) {
@@ -51,14 +66,5 @@ public final class PendingCuts {
                 .setShard(shard)
                 .setIndex(indexes.asReadOnlyByteBuffer().asLongBuffer().get(shard))
                 .build());
-    }
-
-    private static List<Integer> listHolders(LeaderContext context, CutId cut, List<Integer> replicas) {
-        return replicas.stream()
-                .filter(server -> context.liveness()
-                        .getRecentHeartbeat(server)
-                        .getPinnedCutsList()
-                        .contains(cut))
-                .toList();
     }
 }

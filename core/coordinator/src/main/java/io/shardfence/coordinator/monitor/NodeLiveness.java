@@ -179,6 +179,12 @@ public final class NodeLiveness {
                 : ServerHeartbeat.getDefaultInstance();
     }
 
+    /** Returns the node's latest heartbeat however old, or null if this process has received none. */
+    public @Nullable ServerHeartbeat findLatestHeartbeat(int node) {
+        Entry entry = entries.get(node);
+        return entry == null ? null : entry.heartbeat;
+    }
+
     /** Returns the node's latest report of its disk however old, or an empty one. */
     public DiskReport getLatestDisk(int node) {
         Entry entry = entries.get(node);

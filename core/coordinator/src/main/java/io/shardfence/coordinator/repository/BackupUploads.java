@@ -1,9 +1,11 @@
 package io.shardfence.coordinator.repository;
 
+import io.shardfence.coordinator.context.PendingCuts;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.wire.BackupQuery;
 import io.shardfence.protocol.wire.BackupState;
 import io.shardfence.protocol.wire.CutAction;
+import io.shardfence.protocol.wire.CutId;
 import io.shardfence.protocol.wire.JobCall;
 import io.shardfence.protocol.wire.JobReply;
 import io.shardfence.protocol.wire.ResultCode;
@@ -87,6 +89,15 @@ final class BackupUploads {
                     public void onProgress(WorkProgress progress) {
                         byteCount = progress.getByteCount();
                         items.recordProgress(shard, byteCount);
+                    }
+
+                    @Override
+                    public boolean mayHaveCut(int server) {
+                        CutId cut = CutId.newBuilder()
+                                .setShard(shard)
+                                .setIndex(cutIndexes.get(shard))
+                                .build();
+                        return PendingCuts.mayHaveCut(driver.context, server, cut);
                     }
 
                     @Override

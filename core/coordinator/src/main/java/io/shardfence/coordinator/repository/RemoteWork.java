@@ -2,6 +2,7 @@ package io.shardfence.coordinator.repository;
 
 import io.shardfence.coordinator.context.DriverRecords;
 import io.shardfence.coordinator.context.LeaderContext;
+import io.shardfence.coordinator.context.PendingCuts;
 import io.shardfence.protocol.wire.DriverRecord;
 import io.shardfence.protocol.wire.JobCall;
 import io.shardfence.protocol.wire.JobReply;
@@ -59,6 +60,11 @@ final class RemoteWork {
 
     interface Listener {
         default void onProgress(WorkProgress progress) {}
+
+        /** Returns whether the work is an upload whose cut {@code server} may still have. */
+        default boolean mayHaveCut(int server) {
+            return false;
+        }
 
         void onComplete(JobReply reply);
 
@@ -279,8 +285,15 @@ final class RemoteWork {
         return shortened.build();
     }
 
-    /** A server that is down or has a hung disk is not awaited if all others lack the cut. */
+    /**
+     * A new cut discards the uploads of all shards, so two replicas that may have the cut get the whole timeout to reach each other.
+     * Otherwise a server that is down or has a hung disk is not awaited if all others lack the cut.
+     */
     private boolean isCutLost() {
+        long holderCount = failuresByServer.entrySet().stream()
+                .filter(failure -> failure.getValue().getCode() != ResultCode.RESULT_CODE_SNAPSHOT_EXPIRED
+                        && listener.mayHaveCut(failure.getKey()))
+                .count();
         // The last live replica lacks a confirmer only until it knows that the others are dead, and no new cut could be
         // taken.
         boolean awaitsSoleUpload =
@@ -288,7 +301,8 @@ final class RemoteWork {
                         && failuresByServer.values().stream()
                                 .anyMatch(failure ->
                                         failure.getBackup().getProgress().getLacksConfirmer());
-        return !awaitsSoleUpload
+        return holderCount < PendingCuts.REQUIRED_REPLICA_COUNT
+                && !awaitsSoleUpload
                 && failuresByServer.values().stream().anyMatch(RemoteWork::lacksCut)
                 && failuresByServer.entrySet().stream()
                         .allMatch(failure -> lacksCut(failure.getValue())
