@@ -25,7 +25,8 @@ final class PruneBackupsCommand extends RepositoryJobCommand {
             names = "--delete",
             split = ",",
             paramLabel = "ID",
-            description = "Also delete these backups of an earlier history, or of a restore that will not be resumed.")
+            description =
+                    "Also delete these backups of an earlier history, of a restore that will not be resumed, or with a corrupt manifest.")
     private List<String> forcedIds = new ArrayList<>();
 
     @Override

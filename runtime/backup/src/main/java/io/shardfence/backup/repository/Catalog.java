@@ -194,6 +194,16 @@ public final class Catalog {
         return findManifestFile(MANIFEST_DIRECTORY + "/" + checkId(backupId));
     }
 
+    /** Returns why the manifest of {@code backupId} cannot be decoded. Empty if it can, or does not exist. */
+    Optional<String> findManifestDamage(String backupId) throws IOException {
+        try {
+            findManifest(backupId);
+            return Optional.empty();
+        } catch (AdminException e) {
+            return Optional.of(e.getOutcome().getReason());
+        }
+    }
+
     Optional<BackupManifest> findManifestFile(String file) throws IOException {
         Optional<BackupManifest> manifest = repository.findRecord(file, BackupManifest.parser());
         if (manifest.isPresent()

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
@@ -16,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Decides which expired backups of one history must stay. A backup is deleted only if the next newer one that stays is intact whenever it
@@ -25,14 +27,27 @@ final class PruneSelection {
     private final Catalog catalog;
     private final LayerChecks checks;
     private final NavigableMap<String, BackupManifest> keptById = new TreeMap<>();
+    /** The retained backups whose manifest is unreadable, which {@link #keptById} lacks. */
+    private final NavigableMap<String, String> manifestDamageById = new TreeMap<>();
+
     private final List<String> warnings = new ArrayList<>();
 
-    /** {@code retainedIds} has the newest backup of the history. Throws an {@link AdminException} if that one lacks a file. */
+    /** {@code retainedIds} is ascending, and ends with the newest backup of the history. Throws an {@link AdminException} if that one lacks a file or a readable manifest. */
     PruneSelection(Catalog catalog, LayerChecks checks, List<String> retainedIds) throws IOException {
         this.catalog = catalog;
         this.checks = checks;
         for (String id : retainedIds) {
-            keptById.put(id, catalog.readManifest(id));
+            try {
+                keptById.put(id, catalog.readManifest(id));
+            } catch (AdminException e) {
+                if (id.equals(retainedIds.get(retainedIds.size() - 1))) {
+                    throw e;
+                }
+                String damage = catalog.findManifestDamage(id).orElseThrow(() -> e);
+                manifestDamageById.put(id, damage);
+                warnings.add("warning: keeping the files of all backups up to " + id + ", because " + damage
+                        + "; put back a good copy of that file, or add --delete " + id);
+            }
         }
         if (!keptById.isEmpty()) {
             keptById.lastEntry().getValue().getLayersList().forEach(checks::requireFiles);
@@ -41,7 +56,9 @@ final class PruneSelection {
 
     /** Returns the retained backups and their substitutes, ascending. */
     List<String> listKeptIds() {
-        return List.copyOf(keptById.keySet());
+        return Stream.concat(keptById.keySet().stream(), manifestDamageById.keySet().stream())
+                .sorted()
+                .toList();
     }
 
     List<String> listWarnings() {
@@ -59,11 +76,13 @@ final class PruneSelection {
                 requireReplacement(BackupManifest.getDefaultInstance(), newer);
                 continue;
             }
-            BackupManifest successor =
-                    Objects.requireNonNull(keptById.higherEntry(id)).getValue();
-            Optional<String> problem = findNewDefect(successor, expired.get());
+            Map.Entry<String, BackupManifest> successor = Objects.requireNonNull(keptById.higherEntry(id));
+            Optional<String> manifestDamage = manifestDamageById.subMap(id, successor.getKey()).values().stream()
+                    .findFirst();
+            Optional<String> problem = findNewDefect(successor.getValue(), expired.get());
             if (problem.isEmpty()) {
-                problem = checks.findDamage(listUnsharedLayers(successor, expired.get()));
+                problem = manifestDamage.or(
+                        () -> checks.findDamage(listUnsharedLayers(successor.getValue(), expired.get())));
                 // The expired backup stays in any case, so this reads no rows.
                 problem.ifPresent(unused -> requireUndamaged(expired.get(), newer, checks::findKnownDamage));
             }

@@ -11,6 +11,7 @@ import io.shardfence.protocol.wire.PruneSummary;
 import io.shardfence.protocol.wire.TaskResult;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -176,7 +177,15 @@ public final class Pruner {
     private PruneSelection selectCurrentBackups(
             List<String> ids, PruneSpec spec, List<String> pinnedIds, LayerChecks checks) throws IOException {
         List<String> forcedIds = spec.getDeleteList();
-        List<String> keptIds = Retention.selectBackups(ids, spec);
+        List<String> retainableIds = new ArrayList<>(ids);
+        for (String id : forcedIds) {
+            // An unreadable manifest keeps all older files, so it need not expire first.
+            if (ids.indexOf(id) < ids.size() - 1
+                    && catalog.findManifestDamage(id).isPresent()) {
+                retainableIds.remove(id);
+            }
+        }
+        List<String> keptIds = Retention.selectBackups(retainableIds, spec);
         if (keptIds.stream().anyMatch(forcedIds::contains)) {
             throw new IllegalArgumentException(
                     "--delete must name none of the backups that the --keep options keep: " + keptIds);
@@ -237,7 +246,9 @@ public final class Pruner {
         Set<String> neededIds = listPendingNeeds(pendingIds);
         List<String> unpinnedIds =
                 excludeIds(backupIds, pins.stream().map(RestorePin::backupId).toList());
-        readManifests(unpinnedIds).forEach(manifest -> neededIds.addAll(listDataIds(manifest)));
+        for (String id : unpinnedIds) {
+            neededIds.addAll(listBackupNeeds(id, dataIds));
+        }
         neededIds.addAll(listProtectedNeeds(excludeIds(backupIds, unpinnedIds), dataIds));
         for (RestorePin pin : excludePins(pins, backupIds)) {
             try {
@@ -283,13 +294,16 @@ public final class Pruner {
         return neededIds;
     }
 
-    /** Fails if another prune has deleted one of the backups, because its successor may be too new to be listed. */
-    private List<BackupManifest> readManifests(List<String> backupIds) throws IOException {
-        List<BackupManifest> manifests = new ArrayList<>();
-        for (String id : backupIds) {
-            manifests.add(catalog.readManifest(id));
+    /** Fails if another prune has deleted the backup, because its successor may be too new to be listed. */
+    private Collection<String> listBackupNeeds(String backupId, List<String> dataIds) throws IOException {
+        try {
+            return listDataIds(catalog.readManifest(backupId));
+        } catch (AdminException e) {
+            if (catalog.findManifestDamage(backupId).isEmpty()) {
+                throw e;
+            }
+            return listPossibleNeeds(backupId, dataIds);
         }
-        return manifests;
     }
 
     private static Set<String> listDataIds(BackupManifest manifest) {
