@@ -45,3 +45,9 @@ Not run: hung mounts, wrong clocks, failed or concurrent merges, an outage durin
 | `blackbox/workloads/repository.py` | Justified. By reading, its final `verify` and restore would fail if the last backup were unconfirmed. |
 | `SeededRun` | From seed 10,000 on, every 97th seed runs a long job in place of its earlier workload. Acceptable. |
 | `JobProgressTest`, `LeaderTimersTest`, `TimeoutStoreTest`, `MemoryRepository`, `MemorySource` | Additions and formatting only |
+
+## Follow-up
+
+[repository-1](../bugs/repository-1.md), [repository-2](../bugs/repository-2.md) and [repository-3](../bugs/repository-3.md) are fixed.
+`RepositoryBackupTest.failedUploadFailsTheBackupAndKeepsTheEarlierOne` reaches a failing upload, and `BackupStepsTest` runs at versions 8 and 9.
+If its last backup is unconfirmed, `blackbox/workloads/repository.py` names it, and requires exit 3 of `verify` with the unconfirmed shards.

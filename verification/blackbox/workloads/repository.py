@@ -16,6 +16,7 @@ class RepositoryOperator(BackupOperator):
         super().__init__(session)
         self.hold = f"{session.prefix}-repository"
         self.source = "--repository", repository
+        self.unconfirmed_backup_id: str | None = None  # Of the last recorded backup.
 
     def try_backup(self) -> bool:
         session, begin_s = self.session, time.monotonic()
@@ -36,11 +37,19 @@ class RepositoryOperator(BackupOperator):
         path.unlink()
         session.record.add_expectation("backup", "repeated keys in an export", backup.misplaced_keys[:5], [])
         session.record.repository_backups.append(backup)
+        self.unconfirmed_backup_id = backup_id if result.exit_code == 3 else None
         return True
 
     def restore_backup(self) -> None:
         """Prunes first, which must keep every file that the newest backup needs."""
-        for arguments in (["backup", "prune", "--local", "--keep", "1"], ["verify"]):
-            result = self.session.cli.run_command(*arguments, *self.source)
-            self.session.record.add_expectation("verify", f"exit code of {arguments}: {result}", result.exit_code, 0)
-        self.restore_rows(self.source, self.session.record.repository_backups[-1].rows)
+        cli, record, unconfirmed_id = self.session.cli, self.session.record, self.unconfirmed_backup_id
+        prune = cli.run_command("backup", "prune", "--local", "--keep", "1", *self.source)
+        record.add_expectation("verify", f"exit code of prune: {prune}", prune.exit_code, 0)
+        # An unconfirmed backup is restored only by name, and `verify` exits 3 for it after reading all its files.
+        source = (*self.source, "--backup", unconfirmed_id) if unconfirmed_id else self.source
+        verify = cli.run_command("verify", *source)
+        record.add_expectation("verify", f"exit code of verify: {verify}", verify.exit_code, 3 if unconfirmed_id else 0)
+        if unconfirmed_id:
+            has_shards = bool(verify.reply and verify.reply.get("unconfirmed_shards"))
+            record.add_expectation("verify", f"verify names unconfirmed shards: {verify}", has_shards, True)
+        self.restore_rows(source, record.repository_backups[-1].rows)

@@ -3,6 +3,7 @@ package io.shardfence.cli.data;
 import static io.shardfence.cli.fixture.TestCluster.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -28,6 +29,7 @@ import io.shardfence.routing.QueryResult;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -53,6 +55,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(600)
 class RepositoryBackupTest {
     private static final int ROW_COUNT = 4_000;
+    private static final Duration JOB_TIMEOUT = Duration.ofMinutes(5);
 
     @RegisterExtension
     static final TestCluster SOURCE = new TestCluster(new LocalClusterOptions(
@@ -271,6 +274,34 @@ class RepositoryBackupTest {
         assertThat(repository.resolve("pending")).isEmptyDirectory();
     }
 
+    @Test
+    void failedUploadFailsTheBackupAndKeepsTheEarlierOne() throws Exception {
+        String earlierId = runOnRepository(0, "backup").get("backup").asText();
+        Map<String, String> earlierRows = new TreeMap<>(rows);
+        changeRows(IntStream.range(0, 100));
+        String job = beginBlockedBackup(Duration.ofSeconds(20));
+
+        // One atomic step lets the claim succeed, while a regular file takes the name of the directory of shard 0.
+        Path dataDirectory = directory.resolve("data");
+        for (String id : repository.resolve("pending").toFile().list()) {
+            Files.createFile(Files.createDirectory(dataDirectory.resolve(id)).resolve("shard-0"));
+        }
+        Files.move(
+                Files.createSymbolicLink(directory.resolve("link"), dataDirectory),
+                repository.resolve("data"),
+                StandardCopyOption.ATOMIC_MOVE);
+
+        assertThatThrownBy(() -> awaitBackup(job))
+                .hasMessageContainingAll("no replica could upload shard 0", "server-1");
+        assertThat(runOnRepository(0, "backup", "list").findValuesAsText("backup"))
+                .containsExactly(earlierId);
+        assertThat(exportRows()).isEqualTo(earlierRows);
+        String laterId = runOnRepository(0, "backup").get("backup").asText();
+        assertThat(exportRows()).isEqualTo(rows);
+        assertThat(dataDirectory.toFile().list()).containsExactlyInAnyOrder(earlierId, laterId);
+        assertThat(repository.resolve("pending")).isEmptyDirectory();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void committedBackupThatCannotBePublishedIsFreedWithItsBase(boolean corruptRecord) throws Exception {
@@ -304,7 +335,7 @@ class RepositoryBackupTest {
         String leader = SOURCE.getAdmin().getShards().getShards(0).getLeader();
         String job = beginBlockedBackup();
         changeRows(IntStream.range(0, 100));
-        String laterJob = submitBackup();
+        String laterJob = submitBackup(JOB_TIMEOUT);
         waitUntil(
                 "the later job waits",
                 () -> SOURCE.getAdmin().getJob(laterJob).getWaitingFor().equals("job " + job));
@@ -494,7 +525,7 @@ class RepositoryBackupTest {
         SOURCE.runJson(0, "start", "--stop-id", "running");
     }
 
-    /** Every upload fails while {@code data} is a regular file. */
+    /** The claim of a backup, which precedes its uploads, fails while {@code data} is a regular file. */
     private void blockUploads() throws IOException {
         Files.move(Files.createDirectories(repository.resolve("data")), directory.resolve("data"));
         Files.createFile(repository.resolve("data"));
@@ -511,26 +542,30 @@ class RepositoryBackupTest {
         }
     }
 
-    /** Returns the id of a job that has logged its cut, and whose uploads fail until {@link #unblockUploads}. */
     private String beginBlockedBackup() throws IOException {
+        return beginBlockedBackup(JOB_TIMEOUT);
+    }
+
+    /** Returns the id of a job that has logged its cut, and uploads nothing until {@link #unblockUploads}. */
+    private String beginBlockedBackup(Duration timeout) throws IOException {
         waitUntil(
                 "every replica is usable", () -> SOURCE.getAdmin().checkHealth().getOk());
         Repository.openOrCreate(
                         createAccess(), SOURCE.getAdmin().getBriefStatus().getClusterId())
                 .close();
         blockUploads();
-        String job = submitBackup();
+        String job = submitBackup(timeout);
         waitUntil(
                 "the cut is logged",
                 () -> SOURCE.getAdmin().getJob(job).getStage().equals("uploading"));
         return job;
     }
 
-    private String submitBackup() throws IOException {
+    private String submitBackup(Duration timeout) throws IOException {
         Command.Builder command = Command.newBuilder().setId(UUID.randomUUID().toString());
         command.getBeginRepositoryJobBuilder().getBackupBuilder().setMaxPauseMs(1_000);
         try (Repository opened = Repository.open(createAccess())) {
-            return new JobLauncher(SOURCE.getAdmin(), SOURCE.getLocalCluster().getClusterFile(), Duration.ofMinutes(5))
+            return new JobLauncher(SOURCE.getAdmin(), SOURCE.getLocalCluster().getClusterFile(), timeout)
                     .submitJob(command, opened)
                     .getId();
         }

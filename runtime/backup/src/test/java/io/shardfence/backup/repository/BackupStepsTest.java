@@ -29,11 +29,18 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The steps of a backup job meet other clusters' backups, and delayed tasks of their own. */
+@ParameterizedClass
+@ValueSource(ints = {8, VersionRange.VERSION_9})
 class BackupStepsTest {
+    @Parameter
+    int clusterVersion;
+
     private ModelBackups backups;
     private BackupSteps steps;
     private final List<String> notices = new ArrayList<>();
@@ -176,8 +183,11 @@ class BackupStepsTest {
                 .containsExactly(0);
         assertThat(Catalog.findDefect(backups.catalog.readManifest(null)))
                 .hasValueSatisfying(defect -> assertThat(defect).contains("no second replica has confirmed"));
-        assertThat(finishBackup(uploadRows(prepareBackup(), false, "second")).getUnconfirmedShardsList())
-                .containsExactly(0);
+        // Below version 9 a manifest does not name its unconfirmed chunks, so no increment builds on it.
+        boolean allowsIncrement = clusterVersion >= VersionRange.VERSION_9;
+        BackupManifest second = finishBackup(uploadRows(prepareBackup(), false, "second"));
+        assertThat(second.getLayersCount()).isEqualTo(allowsIncrement ? 2 : 1);
+        assertThat(second.getUnconfirmedShardsList()).isEqualTo(allowsIncrement ? List.of(0) : List.of());
 
         PreparedBackup full =
                 steps.prepareBackup(PrepareBackup.newBuilder().setFull(true).build());
@@ -219,7 +229,7 @@ class BackupStepsTest {
                 .setBaseRowVersion(prepared.getBaseRowVersion())
                 .setPredecessorId(prepared.getPredecessorId())
                 .setContinuesPredecessor(true)
-                .setClusterVersion(VersionRange.VERSION_9)
+                .setClusterVersion(clusterVersion)
                 .setCutIndexes(encodeIndex(cut.getIndex()))
                 .setChunkCount(chunkCount);
     }
