@@ -13,7 +13,7 @@ final class LostNodesText {
 
     static String describeGroups(List<LostGroup> groups) {
         if (groups.isEmpty()) {
-            return "Every group goes on without these nodes by itself, and loses nothing.";
+            return "No group needs a recovery now: each goes on without these nodes.";
         }
         StringJoiner text = new StringJoiner("\n");
         groups.forEach(group -> text.add(Text.escapeUnprintable(group.getGroup()
@@ -29,7 +29,7 @@ final class LostNodesText {
     static String describeIncompleteRanges(List<String> ranges) {
         return ranges.isEmpty()
                 ? ""
-                : "These ranges were moving, and HAVE LOST some or all of their rows. First import their files `moved-FIRST-LAST-*` from the servers' saved-rows/, if any, and then their rows from a backup, with `export --range`. If the donor's disk is older than that backup, import only the backup. Until you then run `repair accept-loss`, requests for their missing rows fail, and so do backups:\n  "
+                : "These ranges were moving, and HAVE LOST some or all of their rows. First import their files `moved-FIRST-LAST-*` or `staged-FIRST-LAST-*` from the servers' saved-rows/, if any, and then their rows from a backup, with `export --range`. If the disk that saved them is older than that backup, import only the backup. Until you then run `repair accept-loss`, requests for their missing rows fail, and so do backups:\n  "
                         + String.join("\n  ", ranges) + "\n";
     }
 

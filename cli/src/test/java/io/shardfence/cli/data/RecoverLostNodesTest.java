@@ -71,16 +71,11 @@ class RecoverLostNodesTest {
 
         checkRows("before");
         writeRows("after");
-        assertThat(cluster.runCli(
-                                "recover",
-                                "--lost-nodes",
-                                String.join(",", LOST_NAMES),
-                                "--accept-data-loss",
-                                "--timeout",
-                                "2m")
-                        .expectExitCode(0)
-                        .out())
-                .containsPattern("shard 2 .*MAY BE LOST");
+        var repeated = cluster.runCli(
+                        "recover", "--lost-nodes", String.join(",", LOST_NAMES), "--accept-data-loss", "--timeout", "2m")
+                .expectExitCode(0);
+        assertThat(repeated.out()).containsPattern("shard 2 .*MAY BE LOST");
+        assertThat(repeated.out() + repeated.err()).doesNotContain("loses nothing");
         assertThat(cluster.runCli("audit").out()).contains("lost_nodes");
         for (String name : LOST_NAMES) {
             String successor = "new-" + name;
