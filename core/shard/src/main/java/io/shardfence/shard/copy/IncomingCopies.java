@@ -71,7 +71,7 @@ public final class IncomingCopies {
     public boolean prepareDirective(Directive directive) {
         if (OwnershipRepair.isCorrection(state, directive)) {
             return new OwnershipRepair(state, directive)
-                    .listCommittedCopyIds().stream().allMatch(this::prepareCorrectedCommit);
+                    .listAssignedCopyIds().stream().allMatch(this::prepareCorrectedCommit);
         }
         for (CopyDirective listed : directive.getCopiesList()) {
             if (listed.getPhase() == MovePhase.MOVE_PHASE_COMMITTED && !prepareCommit(listed.getCopyId())) {

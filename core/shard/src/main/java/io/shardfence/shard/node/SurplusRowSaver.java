@@ -6,18 +6,20 @@ import io.shardfence.protocol.wire.Directive;
 import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.raft.Replica;
 import io.shardfence.shard.context.ServerContext;
+import io.shardfence.shard.state.Extent;
 import io.shardfence.shard.state.OwnershipRepair;
 import io.shardfence.shard.state.RowPage;
 import io.shardfence.shard.state.RowSnapshot;
 import io.shardfence.shard.state.ShardState;
 import java.util.ArrayDeque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Saves the rows that an {@link OwnershipRepair} deletes, in one file for each chunk. They are the last copy if the recipient has lost
- * the same move, so the correction waits until every file is durable.
+ * the same move, or has only staged them, so the correction waits until every file is durable.
  */
 final class SurplusRowSaver {
     private static final Logger LOG = LoggerFactory.getLogger(SurplusRowSaver.class);
@@ -27,11 +29,13 @@ final class SurplusRowSaver {
     private final ServerContext server;
     private final ShardState state;
     private final Replica replica;
-    private final ArrayDeque<Integer> unsavedChunks = new ArrayDeque<>();
+    private final ArrayDeque<UnsavedChunk> unsavedChunks = new ArrayDeque<>();
     private @Nullable RowSnapshot snapshot;
     private Scheduler.@Nullable Cancellable retry;
     private long entryIndex;
     private boolean closed;
+
+    private record UnsavedChunk(String filePrefix, int index, List<Extent> extents) {}
 
     SurplusRowSaver(ServerContext server, ShardState state, Replica replica) {
         this.server = server;
@@ -43,7 +47,13 @@ final class SurplusRowSaver {
     boolean prepareDirective(long index, Directive directive) {
         if (index != entryIndex && OwnershipRepair.isCorrection(state, directive)) {
             entryIndex = index;
-            unsavedChunks.addAll(new OwnershipRepair(state, directive).listSurplusChunks());
+            OwnershipRepair repair = new OwnershipRepair(state, directive);
+            for (int chunk : repair.listSurplusChunks()) {
+                unsavedChunks.add(new UnsavedChunk("moved", chunk, state.getOwnership().getOwnedExtents(chunk, chunk + 1)));
+            }
+            for (Extent extent : repair.listOutdatedStagedExtents()) {
+                unsavedChunks.add(new UnsavedChunk("staged", extent.start(), List.of(extent)));
+            }
             if (!unsavedChunks.isEmpty()) {
                 saveNextChunk();
             }
@@ -63,8 +73,7 @@ final class SurplusRowSaver {
     }
 
     private void saveNextChunk() {
-        int chunk = unsavedChunks.element();
-        RowSnapshot rows = state.openSnapshot(state.getOwnership().getOwnedExtents(chunk, chunk + 1));
+        RowSnapshot rows = state.openSnapshot(unsavedChunks.element().extents());
         snapshot = rows;
         rows.readPage(RowCursor.getDefaultInstance(), Integer.MAX_VALUE, PAGE_BYTES, page -> {
             if (page.rows().isEmpty()) {
@@ -118,9 +127,10 @@ final class SurplusRowSaver {
     }
 
     private String formatFileName() {
-        int chunk = unsavedChunks.element();
-        return "moved-%s-%s-shard-%s-entry-%s"
+        int chunk = unsavedChunks.element().index();
+        return "%s-%s-%s-shard-%s-entry-%s"
                 .formatted(
+                        unsavedChunks.element().filePrefix(),
                         Positions.formatHex(state.getSpace().getFirstPosition(chunk)),
                         Positions.formatHex(state.getSpace().getLastPosition(chunk)),
                         state.getShard(),

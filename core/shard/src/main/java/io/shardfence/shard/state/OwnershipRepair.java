@@ -3,6 +3,7 @@ package io.shardfence.shard.state;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.PositionSet;
 import io.shardfence.protocol.Positions;
+import io.shardfence.protocol.env.VersionRange;
 import io.shardfence.protocol.wire.ChunkRange;
 import io.shardfence.protocol.wire.CopyDirective;
 import io.shardfence.protocol.wire.CopyState;
@@ -29,6 +30,7 @@ public final class OwnershipRepair {
     private final ShardState state;
     private final OwnershipCorrection correction;
     private final int chunkCount;
+    private final boolean commitsUnpreparedCopies;
     private final BitSet assignedChunks = new BitSet();
     private final BitSet incompleteChunks = new BitSet();
 
@@ -36,6 +38,9 @@ public final class OwnershipRepair {
         this.state = state;
         correction = directive.getOwnershipCorrection();
         chunkCount = directive.getChunkCount();
+        // The directive may raise the cluster version, and the result must be the same before and after that.
+        commitsUnpreparedCopies =
+                Math.max(state.getClusterVersion(), directive.getClusterVersion()) < VersionRange.VERSION_9;
         correction.getOwnedChunksList().forEach(range -> assignedChunks.set(range.getStart(), range.getEnd()));
     }
 
@@ -165,12 +170,26 @@ public final class OwnershipRepair {
                 .toList();
     }
 
-    /** Returns the ids of the incoming copies that the correction commits. It must precede the split too. */
-    public List<Long> listCommittedCopyIds() {
+    /** Returns the ids of the incoming copies that the correction commits or saves. It must precede the split too. */
+    public List<Long> listAssignedCopyIds() {
         return state.copies.getAll().stream()
-                .filter(this::shouldCommit)
+                .filter(this::isStagedAndAssigned)
                 .map(Copy::getId)
                 .toList();
+    }
+
+    /** Returns an extent for each assigned chunk whose staged rows the correction deletes. It must precede the split too. */
+    public List<Extent> listOutdatedStagedExtents() {
+        List<Extent> extents = new ArrayList<>();
+        for (Copy copy : state.copies.getAll()) {
+            if (isStagedAndAssigned(copy) && !shouldCommit(copy)) {
+                long storageId = state.getStorageId(copy, copy.cursor.getUsesTables());
+                copy.ranges.stream()
+                        .flatMapToInt(range -> IntStream.range(range.getStart(), range.getEnd()))
+                        .forEach(chunk -> extents.add(new Extent(chunk, chunk + 1, state.shard, storageId, 0)));
+            }
+        }
+        return extents;
     }
 
     /** Returns whether the map assigns all chunks of an outgoing {@code copy} to this shard, or none of an incoming one. */
@@ -180,8 +199,16 @@ public final class OwnershipRepair {
                 .allMatch(chunk -> assignedChunks.get(chunk) == copy.outgoing);
     }
 
-    /** Returns whether the map assigns the chunks of {@code copy} to this shard, which has staged a whole scan of them. */
+    /**
+     * A copy that is not prepared lacks the donor's last changes. An incomplete range serves the rows that exist, and an import keeps
+     * them, so from cluster version 9 such a copy's chunks are taken as empty.
+     */
     boolean shouldCommit(Copy copy) {
+        return isStagedAndAssigned(copy) && (commitsUnpreparedCopies || copy.state == CopyState.COPY_STATE_PREPARED);
+    }
+
+    /** Returns whether the map assigns the chunks of {@code copy} to this shard, which has staged a whole scan of them. */
+    private boolean isStagedAndAssigned(Copy copy) {
         boolean isStaged = copy.state == CopyState.COPY_STATE_PREPARED
                 || (copy.state == CopyState.COPY_STATE_COPYING && copy.cursor.getScanComplete());
         return !copy.outgoing
