@@ -11,6 +11,8 @@ all 97, and a backup exited 0 with 103 rows ([known-12](../bugs/known-12.md)).
 | As in an undecided range: all but plain `SET` and `DEL` | An import would undo an acknowledged `DEL`, and imported rows would stay unreadable. |
 | **All whose answer or effect depends on an absent row** | Chosen. Reads of existing rows and plain `SET` work. All conditional writes and deletes fail, also of existing rows, which keeps the rule to one line. |
 
+That needs every existing row to be right, so the staged rows of an unprepared copy are saved and not committed ([lineage-1](../bugs/lineage-1.md)).
+
 Writes are judged where they are applied, after the lookup of their write record, so a retry of an applied write keeps its result. The refusal is not recorded.
 
 `import` without `--overwrite` sends `SET NX` for small inputs, so it needs a way through. An earlier release refuses an unknown field of an operation, so the client sets `is_import` only
@@ -25,7 +27,7 @@ after the new refusal, which only cluster version 9 sends. That costs a second r
 | A request to the shard | It would have no id, role or audit record, and would miss a chunk that is moving. |
 | **A command in the coordinators' log, which directives carry** | Chosen. It names its ranges, and is answered once no shard reports them. |
 
-The coordinators keep only the latest acceptance, and send it to each shard that reports an incomplete range. A shard stamps a loss with the cluster time of the directive that corrects it, and obeys only a
+The coordinators keep only the latest acceptance, until the shards have applied it ([lineage-4](../bugs/lineage-4.md)), and send it to each shard that reports an incomplete range. A shard stamps a loss with the cluster time of the directive that corrects it, and obeys only a
 later acceptance. So the order of the coordinators' log decides, and no clock. The end of any doubt of ownership renews the stamp, because the shard may have lost the import too.
 A superseded acceptance is retryable and asks for a new id. All of these errors keep a range refused.
 

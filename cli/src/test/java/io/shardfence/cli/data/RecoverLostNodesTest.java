@@ -72,7 +72,12 @@ class RecoverLostNodesTest {
         checkRows("before");
         writeRows("after");
         var repeated = cluster.runCli(
-                        "recover", "--lost-nodes", String.join(",", LOST_NAMES), "--accept-data-loss", "--timeout", "2m")
+                        "recover",
+                        "--lost-nodes",
+                        String.join(",", LOST_NAMES),
+                        "--accept-data-loss",
+                        "--timeout",
+                        "2m")
                 .expectExitCode(0);
         assertThat(repeated.out()).containsPattern("shard 2 .*MAY BE LOST");
         assertThat(repeated.out() + repeated.err()).doesNotContain("loses nothing");

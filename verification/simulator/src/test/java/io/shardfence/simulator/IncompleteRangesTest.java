@@ -167,6 +167,24 @@ class IncompleteRangesTest {
                 .containsExactly("0000000000000000..4000000000000000");
     }
 
+    @Test
+    void acceptanceDoesNotApplyAgainToDisksFromBeforeIt() {
+        List<FakeDisk> oldDisks = script.copyServerDisks();
+        assertThat(script.acceptLoss("accept", List.of(LOST_RANGE)).getStatus())
+                .isEqualTo(OutcomeStatus.OUTCOME_STATUS_OK);
+        script.simulation.getScheduler().runFor(3_000);
+        script.startServersOnDisks(oldDisks);
+        script.restartNodes(script.cluster.getMembers().stream()
+                .filter(SimulatedNode::isCoordinator)
+                .toList());
+        script.simulation.getScheduler().runFor(10_000);
+
+        assertThat(script.countKeysNotFound()).isZero();
+        assertThat(getIncompletePositions(1)).isEqualTo(LOST_POSITIONS);
+        assertThat(script.acceptLoss("again", List.of(LOST_RANGE)).getStatus())
+                .isEqualTo(OutcomeStatus.OUTCOME_STATUS_OK);
+    }
+
     /** The job's rule keeps the balancer from moving the range on. */
     @Test
     void newerRowWinsAlthoughTheOlderSourceIsImportedFirst() {

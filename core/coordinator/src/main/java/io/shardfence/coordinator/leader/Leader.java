@@ -98,6 +98,7 @@ public final class Leader implements StateListener {
     private final SnapshotWindowDriver windows;
     private final StopProgress stops;
     private final RecordedCommands recordedCommands;
+    private final LossAcceptanceFinisher acceptanceFinisher;
     private final HealthQueries health;
     private final QueryHandler queries;
     private final DeferredTask advanceTask;
@@ -154,6 +155,7 @@ public final class Leader implements StateListener {
         stops = new StopProgress(context);
         commands = new CommandHandler(context, proposer, directives, moves, capacity, removals, repositoryJobs, stops);
         recordedCommands = new RecordedCommands(context, proposer, commands, windows, stops);
+        acceptanceFinisher = new LossAcceptanceFinisher(context, proposer);
         stopGrace = new StopGrace(context, moves, commands::submitCall);
         JobQueries jobQueries = new JobQueries(context, jobs, capacity, removals, repositoryJobs);
         health = new HealthQueries(context, prober);
@@ -456,6 +458,7 @@ public final class Leader implements StateListener {
         commands.answerCleanedCalls();
         stops.onTick();
         recordedCommands.onTick();
+        acceptanceFinisher.onTick();
         proposer.logTimeIfNeeded();
         directives.onTick();
         proposer.flushActions();

@@ -308,6 +308,7 @@ public final class ClusterState implements CoordinatorView {
             case RECORD_TIME -> {
                 discardedCoordinators.addUnmatched(action.getUnmatchedCoordinatorsList());
                 holds.markFinished(action.getFinishedStopIdsList());
+                lossAcceptances.markFinished(action.getFinishedAcceptanceTimeUs());
                 if (action.hasTimerUpdate()) {
                     leaderTimers = DriverStates.applyUpdate(leaderTimers, action.getTimerUpdate());
                 }

@@ -7,7 +7,7 @@ import io.shardfence.protocol.wire.CoordinatorCheckpoint;
 import io.shardfence.protocol.wire.LossAcceptance;
 import io.shardfence.protocol.wire.Outcome;
 
-/** The latest {@code repair accept-loss}. The directives carry it to each shard that reports an incomplete range. */
+/** The latest {@code repair accept-loss}. Until it is finished, the directives carry it to each shard that reports an incomplete range. */
 public final class LossAcceptances {
     private final StateContext context;
     private LossAcceptance latest;
@@ -35,6 +35,12 @@ public final class LossAcceptances {
     void saveCheckpoint(CoordinatorCheckpoint.Builder checkpoint) {
         if (latest.getTimeUs() != 0) {
             checkpoint.setLossAcceptance(latest);
+        }
+    }
+
+    void markFinished(long acceptanceTimeUs) {
+        if (latest.getTimeUs() == acceptanceTimeUs) {
+            latest = LossAcceptance.getDefaultInstance();
         }
     }
 

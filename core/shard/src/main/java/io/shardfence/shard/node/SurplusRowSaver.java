@@ -49,7 +49,8 @@ final class SurplusRowSaver {
             entryIndex = index;
             OwnershipRepair repair = new OwnershipRepair(state, directive);
             for (int chunk : repair.listSurplusChunks()) {
-                unsavedChunks.add(new UnsavedChunk("moved", chunk, state.getOwnership().getOwnedExtents(chunk, chunk + 1)));
+                unsavedChunks.add(
+                        new UnsavedChunk("moved", chunk, state.getOwnership().getOwnedExtents(chunk, chunk + 1)));
             }
             for (Extent extent : repair.listOutdatedStagedExtents()) {
                 unsavedChunks.add(new UnsavedChunk("staged", extent.start(), List.of(extent)));

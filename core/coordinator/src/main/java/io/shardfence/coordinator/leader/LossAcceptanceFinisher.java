@@ -1,0 +1,69 @@
+package io.shardfence.coordinator.leader;
+
+import io.shardfence.coordinator.context.LeaderContext;
+import io.shardfence.coordinator.context.Proposer;
+import io.shardfence.coordinator.context.ShardRanges;
+import io.shardfence.protocol.PositionSet;
+import io.shardfence.protocol.wire.CoordinatorAction;
+import io.shardfence.protocol.wire.CopyRecord;
+import io.shardfence.protocol.wire.LossAcceptance;
+import io.shardfence.protocol.wire.ShardStatus;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Logs the end of a {@code repair accept-loss} that the shards have applied. A shard that reports its ranges again has lost entries, and
+ * perhaps the import among them, so it needs a new command. An end that comes too early only keeps a range refused.
+ */
+final class LossAcceptanceFinisher {
+    private final LeaderContext context;
+    private final Proposer proposer;
+
+    /** The time of the acceptance whose ranges no shard has reported since {@link #awaitedMoveIds} was taken, or 0. */
+    private long appliedAcceptanceTimeUs;
+    /** A move that was prepared before its donor applied the acceptance carries the ranges to its recipient. */
+    private Set<Long> awaitedMoveIds = Set.of();
+
+    private boolean isProposing;
+
+    LossAcceptanceFinisher(LeaderContext context, Proposer proposer) {
+        this.context = context;
+        this.proposer = proposer;
+    }
+
+    void onTick() {
+        LossAcceptance acceptance = context.state().lossAcceptances.getLatest();
+        if (acceptance.getTimeUs() == 0 || isProposing || !isAppliedByAllShards(acceptance)) {
+            appliedAcceptanceTimeUs = 0;
+            return;
+        }
+        Set<Long> moveIds = context.state().getCopies().stream()
+                .map(CopyRecord::getMoveId)
+                .filter(moveId -> moveId != 0)
+                .collect(Collectors.toUnmodifiableSet());
+        if (appliedAcceptanceTimeUs != acceptance.getTimeUs()) {
+            appliedAcceptanceTimeUs = acceptance.getTimeUs();
+            awaitedMoveIds = moveIds;
+        }
+        if (awaitedMoveIds.stream().noneMatch(moveIds::contains)) {
+            isProposing = true;
+            proposer.submitAction(
+                    CoordinatorAction.newBuilder()
+                            .setRecordTime(true)
+                            .setFinishedAcceptanceTimeUs(acceptance.getTimeUs()),
+                    result -> isProposing = false);
+        }
+    }
+
+    /** A coordinator that has just started has no reports, which shows nothing. */
+    private boolean isAppliedByAllShards(LossAcceptance acceptance) {
+        return IntStream.range(0, context.state().getTopology().getShardsCount())
+                        .allMatch(shard -> context.reports().getReport(shard).getRaftTerm() != 0
+                                || context.state().membership.getStatus(shard) == ShardStatus.SHARD_STATUS_FORMING
+                                || context.state().membership.getStatus(shard) == ShardStatus.SHARD_STATUS_RETIRED)
+                && new ShardRanges(context)
+                        .findAcceptanceWait(new PositionSet(acceptance.getPositionsList()))
+                        .isEmpty();
+    }
+}
