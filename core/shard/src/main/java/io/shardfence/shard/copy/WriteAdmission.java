@@ -139,7 +139,7 @@ final class WriteAdmission {
         suspension = null;
         if (ended.balanceBytes() < writeCredit.getInitialBytes() / 2 && backlogBytes > writeCredit.getInitialBytes()) {
             long addedBytes = copy.getChangeByteCount() - ended.changeByteCount();
-            writeCredit.setBalance(Math.max(-backlogBytes, ended.balanceBytes() - addedBytes));
+            writeCredit.setBalanceAfterHold(Math.max(-backlogBytes, ended.balanceBytes() - addedBytes));
         }
     }
 

@@ -17,6 +17,8 @@ final class WriteCredit {
     private long balanceBytes;
     /** The cost of the writes that exceeded the balance. Only half of each credit repays it, so that smaller writes go on. */
     private long debtBytes;
+    /** What was admitted during a hold. It takes half of each credit first, but bars no large write, because it can last for minutes. */
+    private long holdDebtBytes;
     /** The size of the one write that may exceed the balance. Only a transaction can be much larger than a value. */
     private int maxWriteBytes = Limits.MAX_VALUE_BYTES;
 
@@ -26,12 +28,16 @@ final class WriteCredit {
     }
 
     boolean isExhausted() {
-        return balanceBytes <= 0 || debtBytes > 0;
+        return !allowsOverdraft() || holdDebtBytes > 0;
     }
 
     /** One write at a time may exceed the balance. Even a free rewrite can add to the backlog, if its key is sent before it is applied. */
     boolean admitsWrite(int costBytes) {
-        return costBytes == 0 ? balanceBytes >= -initialBytes / 2 : costBytes <= balanceBytes || !isExhausted();
+        return costBytes == 0 ? balanceBytes >= -initialBytes / 2 : costBytes <= balanceBytes || allowsOverdraft();
+    }
+
+    private boolean allowsOverdraft() {
+        return balanceBytes > 0 && debtBytes == 0;
     }
 
     /** Returns whether writes that could not be delayed have made the backlog too large for a freeze. */
@@ -61,13 +67,20 @@ final class WriteCredit {
     }
 
     long getNetBalance() {
-        return balanceBytes - debtBytes;
+        return balanceBytes - debtBytes - holdDebtBytes;
     }
 
     /** A negative {@code byteCount} is a debt. */
     void setBalance(long byteCount) {
         balanceBytes = Math.max(0, byteCount);
         debtBytes = Math.max(0, -byteCount);
+        holdDebtBytes = 0;
+    }
+
+    /** A negative {@code byteCount} is the debt of a hold. */
+    void setBalanceAfterHold(long byteCount) {
+        setBalance(Math.max(0, byteCount));
+        holdDebtBytes = Math.max(0, -byteCount);
     }
 
     /** A reset may have returned the charge already, so a refund raises the balance at most to its initial value. */
@@ -106,13 +119,15 @@ final class WriteCredit {
     }
 
     void addCredit(long earnedBytes) {
-        long repaidBytes = Math.min(debtBytes, (earnedBytes + 1) / 2);
+        long repaidHoldBytes = Math.min(holdDebtBytes, (earnedBytes + 1) / 2);
+        holdDebtBytes -= repaidHoldBytes;
+        long remainingBytes = earnedBytes - repaidHoldBytes;
+        long repaidBytes = Math.min(debtBytes, (remainingBytes + 1) / 2);
         debtBytes -= repaidBytes;
-        balanceBytes += earnedBytes - repaidBytes;
+        balanceBytes += remainingBytes - repaidBytes;
     }
 
     void resetBalance() {
-        debtBytes = 0;
-        balanceBytes = initialBytes;
+        setBalance(initialBytes);
     }
 }
