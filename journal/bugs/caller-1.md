@@ -17,6 +17,7 @@ The leader takes the age at some moment of the read. If the order depends on tha
 | **A monotonic age** | Chosen |
 
 **What is left.** A hold of an earlier term has the larger of its age in cluster time and the leader's own age. So a delay, a failover and a forward jump of the cluster time together can still release a later stop.
+That age could also be too low: see [fences-1](fences-1.md).
 A second plain `start` that begins after the later stop is no delayed one, and releases it.
 
 **Tests.** `AdminClientTest.delayedStartDoesNotNameAHoldThatIsYoungerThanItself`, `SnapshotSafetyTest.ageOfAHoldIgnoresAStepOfTheClocks`.

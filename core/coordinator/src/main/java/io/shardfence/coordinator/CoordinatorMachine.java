@@ -2,6 +2,7 @@ package io.shardfence.coordinator;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.coordinator.context.ClusterClock;
+import io.shardfence.coordinator.context.HoldReceipts;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.context.OperationRates;
 import io.shardfence.coordinator.context.Proposer;
@@ -39,6 +40,7 @@ final class CoordinatorMachine implements StateMachine, LocalReplica {
     private final Host host;
     private final KeyValueStore store;
     private final Replica replica;
+    private final HoldReceipts holdReceipts = new HoldReceipts();
     private @Nullable ClusterState state;
     private @Nullable Leader leader;
     private long initializationTerm;
@@ -86,6 +88,7 @@ final class CoordinatorMachine implements StateMachine, LocalReplica {
         state.decisions.beginEntry(index, term, replica.getAppliedLeadershipId());
         for (int ordinal = 0; ordinal < entry.getActionsCount(); ordinal++) {
             ActionResult result = state.applyAction(index, term, entry, ordinal);
+            holdReceipts.onActionApplied(state.holds, entry.getActions(ordinal), replica, index);
             if (entry.getActions(ordinal).getUnmatchedCoordinatorsCount() > 0) {
                 // After a restart it must refuse them before a leader has told it the commit index.
                 replica.requestStateFlush();
@@ -151,7 +154,8 @@ final class CoordinatorMachine implements StateMachine, LocalReplica {
             leader = new Leader(
                     new LeaderContext(host.env(), host.rules(), state, replica, host.reports(), host.liveness()),
                     host.prober(),
-                    host.operationRates());
+                    host.operationRates(),
+                    holdReceipts);
             leader.start();
         } else {
             proposeInitialization();

@@ -88,6 +88,9 @@ public interface Replica {
     /** Returns by how much the wall clock of each live voter is ahead of this node's, which is included with 0. */
     Map<Integer, Long> getWallClockOffsetsUs();
 
+    /** Returns a monotonic time at which this log already had the entry at {@code index}, which is the present if no earlier one is known. */
+    long getReceiptTimeMs(long index);
+
     /** Returns whether this replica leads, and every voter is live, caught up and has its state and free disk space. */
     boolean areAllVotersUsable();
 

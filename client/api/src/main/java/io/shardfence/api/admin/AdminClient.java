@@ -166,7 +166,7 @@ public final class AdminClient implements AutoCloseable {
     /**
      * As {@link #start(String, String)}, or with an empty {@code hold} as {@link #start(String)}, for a command that began
      * {@code elapsedTime} before this call. It considers only the holds that are older than the command, so that no delay lets it
-     * release a later stop.
+     * release a later stop. It is rejected if it releases none, although a hold named {@code hold} remains.
      */
     public CommandReply releaseOlderHolds(String id, String hold, Duration elapsedTime) {
         long startNs = System.nanoTime();
@@ -194,8 +194,9 @@ public final class AdminClient implements AutoCloseable {
         if (hold.isEmpty()) {
             start.setOnlyOwn(true);
         }
-        return withElapsedTime(startNs)
+        CommandReply reply = withElapsedTime(startNs)
                 .executeCommand(Command.newBuilder().setId(id).setStart(start).build());
+        return ObservedHolds.rejectIfNoneReleased(reply, hold);
     }
 
     /**

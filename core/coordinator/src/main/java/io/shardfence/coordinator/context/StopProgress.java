@@ -19,6 +19,7 @@ public final class StopProgress {
     private static final int MAX_NAMED_SHARD_COUNT = 10;
 
     private final LeaderContext context;
+    private final HoldReceipts receipts;
 
     /** The stops whose cleanup has ended in this term. Each has a hold. */
     private final Set<String> cleanedStopIds = new LinkedHashSet<>();
@@ -28,7 +29,8 @@ public final class StopProgress {
 
     private final long startMs;
 
-    public StopProgress(LeaderContext context) {
+    public StopProgress(LeaderContext context, HoldReceipts receipts) {
+        this.receipts = receipts;
         this.context = context;
         startMs = context.getNowMs();
     }
@@ -120,8 +122,9 @@ public final class StopProgress {
             return 1_000 * (context.getNowMs() - proposalMs + 1);
         }
         // An operator's hold is then from an earlier term, even if the cluster time has stood still since.
-        return Math.max(
-                context.getNowUs() - hold.getSinceUs(), hold.hasJob() ? 0 : 1_000 * (context.getNowMs() - startMs));
+        long nowMs = context.getNowMs();
+        long minAgeMs = Math.max(receipts.getMinAgeMs(hold.getStopId(), nowMs), hold.hasJob() ? 0 : nowMs - startMs);
+        return Math.max(context.getNowUs() - hold.getSinceUs(), 1_000 * minAgeMs);
     }
 
     private boolean awaitsCleanup(Hold hold) {

@@ -5,6 +5,7 @@ import io.shardfence.coordinator.balance.ChunkRepair;
 import io.shardfence.coordinator.balance.ChunkSplitter;
 import io.shardfence.coordinator.balance.HotChunkMover;
 import io.shardfence.coordinator.context.AdminCall;
+import io.shardfence.coordinator.context.HoldReceipts;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.context.OperationRates;
 import io.shardfence.coordinator.context.Proposer;
@@ -112,7 +113,8 @@ public final class Leader implements StateListener {
     private boolean closed;
 
     /** The replica must have applied an entry of the term, so that its state includes every earlier decision. */
-    public Leader(LeaderContext context, HealthProber prober, OperationRates operationRates) {
+    public Leader(
+            LeaderContext context, HealthProber prober, OperationRates operationRates, HoldReceipts holdReceipts) {
         this.context = context;
         startTimeMs = context.getNowMs();
         proposer = new Proposer(context);
@@ -152,7 +154,7 @@ public final class Leader implements StateListener {
         holdExpiry = new HoldExpiry(context, proposer);
         windows = new SnapshotWindowDriver(context, proposer);
         repositoryJobs = new RepositoryJobs(context, proposer);
-        stops = new StopProgress(context);
+        stops = new StopProgress(context, holdReceipts);
         commands = new CommandHandler(context, proposer, directives, moves, capacity, removals, repositoryJobs, stops);
         recordedCommands = new RecordedCommands(context, proposer, commands, windows, stops);
         acceptanceFinisher = new LossAcceptanceFinisher(context, proposer);

@@ -122,6 +122,23 @@ class SnapshotSafetyTest {
         assertThat(readHold().getAgeUs()).isBetween(20_000_000L, 21_000_000L);
     }
 
+    @Test
+    void ageOfAHoldSurvivesTheLossOfALeaderWhoseClockIsAhead() {
+        int leader = cluster.findLeader();
+        cluster.setWallClockOffset(leader, Duration.ofSeconds(8));
+        long stopStartMs = cluster.scheduler.getNowMs();
+        cluster.runSuccessfully(Commands.createStop(STOP_ID));
+        long stopEndMs = cluster.scheduler.getNowMs();
+        cluster.scheduler.runFor(2_000);
+
+        cluster.crashCoordinator(leader);
+        cluster.waitUntil(() -> cluster.findLeader() != 0);
+
+        long readStartMs = cluster.scheduler.getNowMs();
+        long ageMs = readHold().getAgeUs() / 1_000;
+        assertThat(ageMs).isBetween(readStartMs - stopEndMs, cluster.scheduler.getNowMs() - stopStartMs);
+    }
+
     private void freezeChunksOfSilentShard() {
         cluster.shards.prepares = false;
         cluster.runSuccessfully(Commands.createReshard("job", "0%..100%", 1));

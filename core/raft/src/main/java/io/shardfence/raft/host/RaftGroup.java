@@ -313,6 +313,11 @@ public final class RaftGroup implements SnapshotGroup, ElectionGroup {
     }
 
     @Override
+    public long getReceiptTimeMs(long index) {
+        return follower.getReceiptTimeMs(index);
+    }
+
+    @Override
     public Map<Integer, Long> getWallClockOffsetsUs() {
         return host.peers.getWallClockOffsetsUs(getVoters());
     }

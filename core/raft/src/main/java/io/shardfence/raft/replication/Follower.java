@@ -37,6 +37,12 @@ public final class Follower {
     /** Whether the present term's leader lacks an entry that is committed here, or cannot show that it has them all. */
     private boolean diverged;
 
+    /** The last entry that was written for a leader of any term, and the monotonic time of that write. */
+    private long lastWriteIndex;
+
+    private long lastWriteTerm;
+    private long lastWriteMs;
+
     public Follower(ReplicationGroup group, HostContext host) {
         this.group = group;
         this.host = host;
@@ -61,6 +67,13 @@ public final class Follower {
     /** Returns whether the log equals that of the present term's leader up to {@code index}. */
     public boolean hasReceived(long index) {
         return receivedIndex >= index && !isDiverged();
+    }
+
+    /** See {@link io.shardfence.raft.Replica#getReceiptTimeMs}. A log that has the last written entry has the same earlier entries. */
+    public long getReceiptTimeMs(long index) {
+        return index <= lastWriteIndex && group.getLog().contains(lastWriteIndex, lastWriteTerm)
+                ? lastWriteMs
+                : host.getNowMs();
     }
 
     public void onAppend(int peer, RaftMessage message) {
@@ -160,10 +173,14 @@ public final class Follower {
     private void acceptAppend(RaftAppend append) {
         RaftLog log = group.getLog();
         long index = append.getPreviousIndex();
+        long nowMs = host.getNowMs();
         for (ByteString payload : append.getPayloadsList()) {
             index++;
             if (index >= log.getBaseIndex() && !log.contains(index, append.getEntryTerm())) {
                 group.writeEntry(index, append.getEntryTerm(), payload);
+                lastWriteIndex = index;
+                lastWriteTerm = append.getEntryTerm();
+                lastWriteMs = nowMs;
             }
         }
         // Compacted entries are committed, so the leader has them too.

@@ -142,6 +142,11 @@ public final class ScriptedReplica implements Replica {
     }
 
     @Override
+    public long getReceiptTimeMs(long index) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public Map<Integer, Long> getWallClockOffsetsUs() {
         throw new UnsupportedOperationException();
     }

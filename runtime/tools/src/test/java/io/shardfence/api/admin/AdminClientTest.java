@@ -33,6 +33,8 @@ import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs the client against three scripted coordinators. One that is not started refuses connections. */
 class AdminClientTest {
@@ -256,6 +258,24 @@ class AdminClientTest {
 
         assertThat(requests.get(requests.size() - 1).body())
                 .containsEntry("observed_holds", Map.of("stop_ids", List.of()));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"nightly, OUTCOME_STATUS_REJECTED", "other, OUTCOME_STATUS_OK"})
+    void startThatReleasesNothingIsRejectedIfAHoldOfItsNameRemains(String name, OutcomeStatus expectedStatus)
+            throws IOException {
+        String holds = "[{\"name\":\"nightly\",\"stop_id\":\"later\",\"age_us\":1}]";
+        startCoordinator(
+                0,
+                request -> new Reply(
+                        200,
+                        request.path().equals("/v1/status")
+                                ? "{\"holds\":" + holds + "}"
+                                : "{\"outcome\":{\"status\":\"ok\",\"remaining_holds\":" + holds + "}}"));
+
+        CommandReply reply = admin.releaseOlderHolds("a", name, Duration.ofSeconds(1));
+
+        assertThat(reply.getOutcome().getStatus()).isEqualTo(expectedStatus);
     }
 
     @Test
