@@ -11,8 +11,8 @@ import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CommandReply;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
+import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OperationIds {
     /** The routes whose whole effect is that of the job with {@link BackupOperationIds#getJobId}. */
-    public static final Set<String> JOB_PATHS =
-            Set.of("/v1/backups", "/v1/backups/merge", "/v1/backups/prune", "/v1/backups/verify");
+    public static final List<String> JOB_PATHS =
+            List.of("/v1/backups", "/v1/backups/merge", "/v1/backups/prune", "/v1/backups/verify");
 
     private final ClusterState state;
 
