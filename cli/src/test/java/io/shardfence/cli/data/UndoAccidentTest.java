@@ -85,6 +85,28 @@ class UndoAccidentTest {
     }
 
     @Test
+    void refusesATimeAcrossARestoreIntoTheSameCluster() {
+        String repository = "--repository=" + directory.resolve("repository");
+        String output = "--output=" + directory.resolve("undo.jsonl");
+        TestRows.writeRows(cluster, Map.of("key", "correct"));
+        JsonNode restored = cluster.runJson(0, "backup", repository);
+        TestRows.writeRows(cluster, Map.of("key", "wrong"));
+        JsonNode discarded = cluster.runJson(0, "backup", repository);
+        try (ShardfenceClient client = TestRows.connectClient(cluster)) {
+            client.delete("key".getBytes(UTF_8)).join();
+        }
+        cluster.runJson(0, "restore", repository, "--backup=" + restored.get("backup").asText());
+        JsonNode after = cluster.runJson(0, "backup", repository);
+        String base = "--since-backup=" + after.get("backup").asText();
+
+        assertThat(cluster.runJson(3, "export", repository, "--as-of=" + formatTime(after, -1), output).toString())
+                .contains("--backup " + discarded.get("backup").asText());
+        assertThat(cluster.runJson(3, "export", repository, "--as-of=" + formatTime(restored, 0), base, output).toString())
+                .contains("two histories");
+        cluster.runJson(0, "export", repository, "--as-of=" + formatTime(after, 0), base, output);
+    }
+
+    @Test
     void selectsTheSameRowsFromTheClusterAndFromABackup() throws IOException {
         String repository = "--repository=" + directory.resolve("repository");
         Path output = directory.resolve("rows.jsonl");

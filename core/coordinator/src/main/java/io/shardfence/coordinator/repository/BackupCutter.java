@@ -299,6 +299,7 @@ final class BackupCutter {
         if (Topologies.getClusterVersion(topology) >= VersionRange.VERSION_9) {
             state.setClusterVersion(Topologies.getClusterVersion(topology))
                     .setClockTimeUs(context.clock().getMajorityTimeUs())
+                    .setRestoreId(context.state().restores.getRecord().getRestoreId())
                     .addAllFullShards(listConfirmableShards(topology));
         }
         driver.endStage(StagedDriver.createStep(BackupDriver.createState(BackupDriver.UPLOADING, state)));

@@ -264,6 +264,7 @@ public final class BackupSteps {
                 .addAllCuts(ClusterCut.listEntryIds(cuts))
                 .setTimeUs(state.getClockTimeUs() != 0 ? state.getClockTimeUs() : state.getTimeUs())
                 .setHistoryId(state.getHistoryId())
+                .setRestoreId(state.getRestoreId())
                 .setMapVersion(state.getMapVersion())
                 .setChunkCount(cuts.get(0).getChunkCount())
                 .setRowVersion(

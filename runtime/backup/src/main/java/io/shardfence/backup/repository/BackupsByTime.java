@@ -21,7 +21,7 @@ public final class BackupsByTime {
     /**
      * Returns the newest backup whose cut is not after {@code time}. A manifest's time follows its cut by at most a round trip and
      * {@code --max-pause}. Throws {@code rejected} if there is none, if the manifest of a possible choice is damaged, if the choice may
-     * lack rows, if it depends on a time that is provably wrong, or if another history may have begun by {@code time}.
+     * lack rows, if it depends on a time that is provably wrong, or if another history or a restore may have begun by {@code time}.
      */
     public static BackupManifest selectBackup(Catalog catalog, Instant time) throws IOException {
         Catalog.Listing listing = catalog.listContents();
@@ -32,6 +32,7 @@ public final class BackupsByTime {
                 if (!Instant.EPOCH.plus(manifest.getTimeUs(), ChronoUnit.MICROS).isAfter(time)) {
                     requirePlausibleTimes(ids, index, time);
                     requireKnownHistory(listing, index, time);
+                    requireNoRestore(catalog, manifest, ids.subList(index + 1, ids.size()), time);
                     Catalog.requireNoDefect(manifest);
                     return manifest;
                 }
@@ -42,13 +43,14 @@ public final class BackupsByTime {
     }
 
     /**
-     * Throws {@code rejected} if the backup that a time has selected is of another history than {@code baseId}. Their difference would
+     * Throws {@code rejected} if the backup that a time has selected is of another history or restore than {@code baseId}. Their difference would
      * then have rows that the cluster of {@code baseId} never had.
      */
     public static void requireSameHistory(Catalog catalog, String selectedId, String baseId) throws IOException {
         Catalog.Listing listing = catalog.listContents();
         if (BackupHistories.areSeparated(listing, selectedId, baseId)
-                || BackupHistories.areSeparated(listing, baseId, selectedId)) {
+                || BackupHistories.areSeparated(listing, baseId, selectedId)
+                || catalog.readManifest(selectedId).getRestoreId() != catalog.readManifest(baseId).getRestoreId()) {
             throw Failures.createRejected("--as-of selects backup " + selectedId + ", but the cluster was recreated,"
                     + " restored or rolled back between that and --since-backup " + baseId
                     + "; to compare backups of two histories, name both, with --backup and --since-backup");
@@ -67,6 +69,26 @@ public final class BackupsByTime {
                             + selectedId
                             + ", the last of its history, or --backup " + ids.get(selectedIndex + 1)
                             + ", the first of the next, or the backup that was restored");
+        }
+    }
+
+    /** A restore into the same, emptied cluster begins no history, so only the next readable manifest of {@code laterIds} shows it. */
+    private static void requireNoRestore(Catalog catalog, BackupManifest selected, List<String> laterIds, Instant time)
+            throws IOException {
+        for (String laterId : laterIds) {
+            BackupManifest later;
+            try {
+                later = catalog.readManifest(laterId);
+            } catch (AdminException e) {
+                // A damaged or pruned manifest must not make an earlier, intact backup unusable.
+                continue;
+            }
+            if (later.getRestoreId() != selected.getRestoreId()) {
+                throw Failures.createRejected("the cluster may have been restored after the last backup before " + time
+                        + ", so it may not have had the rows of that backup then; choose --backup "
+                        + selected.getBackupId() + ", --backup " + laterId + ", or the backup that was restored");
+            }
+            return;
         }
     }
 
