@@ -8,4 +8,4 @@
 - **Rejected.** A verification after each failed backup: those repeat ten times as often, and job records are deleted only after a publication.
 - **Tests.** `FullRepositoryTest`.
 - **Cost.** The retention now also applies during an outage of the backups.
-- **What remains.** Each job writes a small marker, so a repository that other files have filled to the last block needs some free space first.
+- **What remained.** Each job wrote a marker that needed a free block. See [sequel-5](sequel-5.md).

@@ -1,6 +1,7 @@
 package io.shardfence.backup.repository;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.backup.store.ObjectStore;
 import io.shardfence.protocol.wire.MarkRepository;
 import java.io.IOException;
 import java.util.UUID;
@@ -46,7 +47,9 @@ public final class JobMarkers {
     }
 
     private static void writeMarker(Repository repository, String name) throws IOException {
-        repository.store.writeAndReadBack(getFileName(name), ByteString.copyFromUtf8(name));
+        // Only the name counts. An empty file needs no data block, so a prune can begin in a full file system.
+        boolean isDirectory = !repository.getAccess().getLocation().startsWith(ObjectStore.S3_SCHEME);
+        repository.store.writeAndReadBack(getFileName(name), isDirectory ? ByteString.EMPTY : ByteString.copyFromUtf8(name));
     }
 
     private static String getFileName(String name) {
