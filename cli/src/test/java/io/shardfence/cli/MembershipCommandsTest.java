@@ -92,6 +92,23 @@ class MembershipCommandsTest {
     }
 
     @Test
+    void replayWithAHostsFileListsNoServerThatHasLeft() throws IOException {
+        cluster.restartWithCredentials();
+        cluster.runJson(0, "stop");
+        String hostsFile = Files.writeString(cluster.getDirectory().resolve("hosts"), "127.0.0.2\n")
+                .toString();
+        cluster.runJson(0, "node", "add", "--hosts-file", hostsFile, "--id=first");
+        cluster.runJson(0, "node", "remove", "server-4", "--wait");
+        int nodeCount = listNodes().size();
+
+        assertThat(cluster.runCli("node", "add", "--hosts-file", hostsFile, "--id=first").expectExitCode(0).err())
+                .contains("server-4 that this command added has left since");
+        cluster.runJson(0, "node", "add", "--hosts-file", hostsFile, "--id=second");
+
+        assertThat(listNodes()).hasSize(nodeCount + 1);
+    }
+
+    @Test
     void addressOfANodeCanBeTakenOnlyWhileItIsDown() {
         cluster.runJson(0, "stop");
         ClusterFile file = cluster.getLocalCluster().getClusterFile();

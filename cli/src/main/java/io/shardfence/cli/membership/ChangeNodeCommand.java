@@ -63,13 +63,16 @@ abstract class ChangeNodeCommand extends ChangeCommand {
         boolean isKept =
                 reply.getReplayed() && LeavingMarks.listKeptNodes(admin).contains(removedName);
         if (hasLeft) {
-            printNotice("The node " + getAddedName()
-                    + " that this command added has left since. To add it again, use a new --id.");
+            reportLeftNode(getAddedName());
         }
         NodeEntry member = hasLeft ? null : numbered;
         updateClusterFile(reply, member, isKept ? "" : removedName, removedNames);
         return reportReply(
                 reply, () -> describeChange(member, removedName) + describeJob(file, removedName, reply.getId()));
+    }
+
+    final void reportLeftNode(String name) {
+        printNotice("The node " + name + " that this command added has left since. To add it again, use a new --id.");
     }
 
     /** Refuses an entry that {@code file} could not hold, or only by dropping a node that must be able to restart. */

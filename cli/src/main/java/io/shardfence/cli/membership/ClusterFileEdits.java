@@ -4,6 +4,7 @@ import io.shardfence.config.ClusterFile;
 import io.shardfence.config.NodeEntry;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Applies a membership change to a cluster file. Applying it twice changes nothing more, so a retry is safe. */
@@ -47,10 +48,16 @@ final class ClusterFileEdits {
     }
 
     /** Gives {@code nodes} consecutive ids from {@code firstId}. */
-    static ClusterFile addNodes(ClusterFile file, List<NodeEntry> nodes, int firstId) {
+    static List<NodeEntry> assignIds(List<NodeEntry> nodes, int firstId) {
+        return IntStream.range(0, nodes.size())
+                .mapToObj(index -> withId(nodes.get(index), firstId + index))
+                .toList();
+    }
+
+    static ClusterFile addNodes(ClusterFile file, List<NodeEntry> nodes) {
         ClusterFile result = file;
-        for (int index = 0; index < nodes.size(); index++) {
-            result = result.withNode(withId(nodes.get(index), firstId + index));
+        for (NodeEntry node : nodes) {
+            result = result.withNode(node);
         }
         return result;
     }

@@ -19,6 +19,7 @@ import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.NodeSummary;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -113,14 +114,22 @@ public final class NodeCommand extends CommandGroup {
                     admin,
                     "node",
                     io.shardfence.protocol.wire.Command.newBuilder().setChangeNode(change));
-            if (ExitCodes.getExitCode(reply) == ExitCodes.OK) {
-                saveClusterFile(
-                        reply,
-                        () -> ClusterFileEdits.addNodes(
-                                file, servers, reply.getOutcome().getNodeId()));
+            if (ExitCodes.getExitCode(reply) != ExitCodes.OK) {
+                return reportReply(reply, () -> "");
             }
+            List<NodeEntry> members = new ArrayList<>(
+                    ClusterFileEdits.assignIds(servers, reply.getOutcome().getNodeId()));
+            if (reply.getReplayed()) {
+                List<NodeSummary> nodes = admin.getShards().getNodesList();
+                members.stream().filter(server -> !server.isMemberOf(nodes)).forEach(server -> reportLeftNode(server.name()));
+                members.removeIf(server -> !server.isMemberOf(nodes));
+            }
+            if (members.isEmpty()) {
+                return reportReply(reply, () -> "No server was added.");
+            }
+            saveClusterFile(reply, () -> ClusterFileEdits.addNodes(file, members));
             Table table = new Table("NAME", "HOST", "ZONE");
-            servers.forEach(server -> table.addRow(server.name(), server.host(), server.zone()));
+            members.forEach(server -> table.addRow(server.name(), server.host(), server.zone()));
             return reportReply(
                     reply,
                     () -> table + "\nUpdated "
