@@ -101,7 +101,9 @@ class MembershipCommandsTest {
         cluster.runJson(0, "node", "remove", "server-4", "--wait");
         int nodeCount = listNodes().size();
 
-        assertThat(cluster.runCli("node", "add", "--hosts-file", hostsFile, "--id=first").expectExitCode(0).err())
+        assertThat(cluster.runCli("node", "add", "--hosts-file", hostsFile, "--id=first")
+                        .expectExitCode(0)
+                        .err())
                 .contains("server-4 that this command added has left since");
         cluster.runJson(0, "node", "add", "--hosts-file", hostsFile, "--id=second");
 

@@ -121,7 +121,9 @@ public final class NodeCommand extends CommandGroup {
                     ClusterFileEdits.assignIds(servers, reply.getOutcome().getNodeId()));
             if (reply.getReplayed()) {
                 List<NodeSummary> nodes = admin.getShards().getNodesList();
-                members.stream().filter(server -> !server.isMemberOf(nodes)).forEach(server -> reportLeftNode(server.name()));
+                members.stream()
+                        .filter(server -> !server.isMemberOf(nodes))
+                        .forEach(server -> reportLeftNode(server.name()));
                 members.removeIf(server -> !server.isMemberOf(nodes));
             }
             if (members.isEmpty()) {

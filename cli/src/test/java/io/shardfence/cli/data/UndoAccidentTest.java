@@ -95,13 +95,16 @@ class UndoAccidentTest {
         try (ShardfenceClient client = TestRows.connectClient(cluster)) {
             client.delete("key".getBytes(UTF_8)).join();
         }
-        cluster.runJson(0, "restore", repository, "--backup=" + restored.get("backup").asText());
+        cluster.runJson(
+                0, "restore", repository, "--backup=" + restored.get("backup").asText());
         JsonNode after = cluster.runJson(0, "backup", repository);
         String base = "--since-backup=" + after.get("backup").asText();
 
-        assertThat(cluster.runJson(3, "export", repository, "--as-of=" + formatTime(after, -1), output).toString())
+        assertThat(cluster.runJson(3, "export", repository, "--as-of=" + formatTime(after, -1), output)
+                        .toString())
                 .contains("--backup " + discarded.get("backup").asText());
-        assertThat(cluster.runJson(3, "export", repository, "--as-of=" + formatTime(restored, 0), base, output).toString())
+        assertThat(cluster.runJson(3, "export", repository, "--as-of=" + formatTime(restored, 0), base, output)
+                        .toString())
                 .contains("two histories");
         cluster.runJson(0, "export", repository, "--as-of=" + formatTime(after, 0), base, output);
     }

@@ -3,6 +3,7 @@ package io.shardfence.coordinator.state;
 import io.shardfence.protocol.wire.CoordinatorCheckpoint;
 import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.JobState;
+import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -111,6 +112,17 @@ public final class JobTable {
 
     boolean isBarred(String id) {
         return context.store.get(StoreKeys.BARRED_JOB.createKey(id)) != null;
+    }
+
+    void recordRestoreJob(String restoreId, String jobId) {
+        context.store.put(StoreKeys.RESTORE_JOB.createKey(restoreId), jobId.getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Returns the latest job of the restore whose {@code --id} is {@code restoreId}. */
+    @Nullable
+    Job findRestoreJob(String restoreId) {
+        byte[] jobId = context.store.get(StoreKeys.RESTORE_JOB.createKey(restoreId));
+        return jobId == null ? null : findJob(new String(jobId, StandardCharsets.UTF_8));
     }
 
     private void indexJob(ActiveJob job) {

@@ -9,6 +9,8 @@ import io.shardfence.protocol.wire.BeginBackupOperationRecord;
 import io.shardfence.protocol.wire.BeginRepositoryJobCommand;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CommandReply;
+import io.shardfence.protocol.wire.Job;
+import io.shardfence.protocol.wire.JobState;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import java.util.List;
@@ -32,6 +34,12 @@ public final class OperationIds {
 
     /** Returns the id of the job that a user means by {@code id}. That job need not exist. */
     public String resolveJobId(String id) {
+        Job restoreJob = findEndedRestoreJob(id);
+        return restoreJob != null ? restoreJob.getId() : resolveCurrentJobId(id);
+    }
+
+    /** As {@link #resolveJobId}, but without the ended jobs of restores. */
+    private String resolveCurrentJobId(String id) {
         if (!isVersion9() || state.jobs.findJob(id) != null) {
             return id;
         }
@@ -44,9 +52,25 @@ public final class OperationIds {
 
     /** As {@link #resolveJobId}, but a job that has ended does not hide an unfinished HTTP operation with the same id. */
     String resolveAbortedJobId(String id) {
+        // An ended job does not answer for a restore that may still be repeated, because the abort must bar that.
+        Job restoreJob = findEndedRestoreJob(id);
+        if (restoreJob != null
+                && restoreJob.getState() == JobState.JOB_STATE_ABORTED
+                && state.jobs.isBarred(id)
+                && findOperation(id) == null
+                && state.commands.findRecord(id) != null
+                && !hasCommittedRestore(id)) {
+            return restoreJob.getId();
+        }
         return state.jobs.findActive(id) == null && hasOperationJob(id) && findResponse(id) == null
                 ? BackupOperationIds.getJobId(id)
-                : resolveJobId(id);
+                : resolveCurrentJobId(id);
+    }
+
+    void onJobBegun(String jobId, BeginRepositoryJobCommand job) {
+        if (isVersion9() && job.hasRestore()) {
+            state.jobs.recordRestoreJob(getRestoreId(job), jobId);
+        }
     }
 
     /**
@@ -67,11 +91,7 @@ public final class OperationIds {
 
     /** Returns the outcome of an abort of {@code id}, which names no job, if work goes on or has taken effect under it nevertheless. */
     Optional<Outcome> findAbortRefusal(String id) {
-        AuditRecord record = state.commands.findRecord(id);
-        if (isVersion9()
-                && record != null
-                && record.getCommand().hasFinishRestore()
-                && record.getOutcome().getStatus() == OutcomeStatus.OUTCOME_STATUS_OK) {
+        if (isVersion9() && hasCommittedRestore(id)) {
             return Optional.of(
                     Outcomes.createOutcome(OutcomeStatus.OUTCOME_STATUS_TOO_LATE, "restore " + id + " has committed"));
         }
@@ -102,6 +122,22 @@ public final class OperationIds {
      */
     boolean isConflicting(Command command) {
         return (command.hasFinishRestore() || command.hasAbandonRestore()) && findOperation(command.getId()) != null;
+    }
+
+    private boolean hasCommittedRestore(String id) {
+        AuditRecord record = state.commands.findRecord(id);
+        return record != null
+                && record.getCommand().hasFinishRestore()
+                && record.getOutcome().getStatus() == OutcomeStatus.OUTCOME_STATUS_OK;
+    }
+
+    /** Returns the latest job of the restore {@code id}, unless {@code id} names another job or that one is still loading. */
+    private @Nullable Job findEndedRestoreJob(String id) {
+        return isVersion9()
+                        && state.jobs.findJob(id) == null
+                        && resolveCurrentJobId(id).equals(id)
+                ? state.jobs.findRestoreJob(id)
+                : null;
     }
 
     private boolean hasOperationJob(String id) {

@@ -65,6 +65,7 @@ final class RepositoryJobActions {
                 .setJob(job)
                 .setRepositoryJob(RepositoryJobRecord.newBuilder().setCommand(begin))
                 .build()));
+        state.operationIds.onJobBegun(command.getId(), begin);
         if (begin.getSubmission().getScheduled()) {
             state.schedule.records.addLastJob(command.getId());
         }

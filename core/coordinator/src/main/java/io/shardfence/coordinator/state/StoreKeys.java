@@ -15,6 +15,7 @@ enum StoreKeys {
     SHUTDOWN_TOKEN('T'),
     JOB_ORDER('n'),
     BARRED_JOB('b'),
+    RESTORE_JOB('r'),
     EXPIRING_RECORD('x'),
     INVALID_INVOCATION('i');
 

@@ -100,6 +100,35 @@ class OperationIdsTest {
     }
 
     @Test
+    void idOfARestoreNamesItsJobAfterTheCommit() {
+        beginRestore();
+        beginLoad("load");
+        commitJob("load");
+
+        assertThat(script.state.operationIds.resolveJobId("drill")).isEqualTo("load");
+    }
+
+    @Test
+    void idOfARestoreNamesItsJobAfterAnAbort() {
+        beginRestore();
+        beginLoad("load");
+        abortJob("drill");
+
+        assertThat(script.state.operationIds.resolveJobId("drill")).isEqualTo("load");
+        assertThat(abortJob("drill")).isEqualTo(OUTCOME_STATUS_OK);
+    }
+
+    @Test
+    void abortBarsTheRepetitionOfARestoreWhoseJobHasEnded() {
+        beginRestore();
+        beginLoad("load");
+        abortJob("load");
+
+        assertThat(abortJob("drill")).isEqualTo(OUTCOME_STATUS_NOT_FOUND);
+        assertThat(beginLoad("second-load")).isEqualTo(OUTCOME_STATUS_REJECTED);
+    }
+
+    @Test
     void notFoundBarsTheJobOfARestore() {
         beginRestore();
         assertThat(abortJob("drill")).isEqualTo(OUTCOME_STATUS_NOT_FOUND);

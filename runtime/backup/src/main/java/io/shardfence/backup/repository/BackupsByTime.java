@@ -50,7 +50,8 @@ public final class BackupsByTime {
         Catalog.Listing listing = catalog.listContents();
         if (BackupHistories.areSeparated(listing, selectedId, baseId)
                 || BackupHistories.areSeparated(listing, baseId, selectedId)
-                || catalog.readManifest(selectedId).getRestoreId() != catalog.readManifest(baseId).getRestoreId()) {
+                || catalog.readManifest(selectedId).getRestoreId()
+                        != catalog.readManifest(baseId).getRestoreId()) {
             throw Failures.createRejected("--as-of selects backup " + selectedId + ", but the cluster was recreated,"
                     + " restored or rolled back between that and --since-backup " + baseId
                     + "; to compare backups of two histories, name both, with --backup and --since-backup");

@@ -49,7 +49,8 @@ public final class JobMarkers {
     private static void writeMarker(Repository repository, String name) throws IOException {
         // Only the name counts. An empty file needs no data block, so a prune can begin in a full file system.
         boolean isDirectory = !repository.getAccess().getLocation().startsWith(ObjectStore.S3_SCHEME);
-        repository.store.writeAndReadBack(getFileName(name), isDirectory ? ByteString.EMPTY : ByteString.copyFromUtf8(name));
+        repository.store.writeAndReadBack(
+                getFileName(name), isDirectory ? ByteString.EMPTY : ByteString.copyFromUtf8(name));
     }
 
     private static String getFileName(String name) {
