@@ -26,7 +26,6 @@ Figures are of 0.7.0 or its development builds, unless they name another version
 | Rows | The comparison of a new replica leaves out staged copies, delete records and metadata. A voter that is rebuilt in place discards its rows before any comparison if its disk lacks twice the store's size, or its shard has two replicas. A disputed range stays blocked while a voter is down, and a wrong leader does not hand over meanwhile. |
 | RESP | Pipelined writers of shared keys reach 0.2 to 0.33 of the throughput of private keys; [by reasoning](decisions/router-threads.md#shared-keys), the proofs allow 0.4 to 0.6. |
 | RESP | Waits for memory on the peer and HTTP ports have no timeout. `MGET` replies that together exceed the memory for connections end one after another. One connection's `RANGE`, `SCAN` and `DBSIZE` run one at a time. |
-| RESP | A value that `GETDEL` or `SET GET` returned stays in the shard's write records until that router's next write to the shard. |
 | Commit witnesses | An upgraded shard has none before its first leader. In one run they added 1 to 24% to the median of writes, and 15 to 49% to their p99. |
 | Users | Roles have no key prefixes. Reads and writes of rows are not audited, and the records of `export`, `import` and `snapshot` come from the command. The client's jar is not published. |
 | Monitoring | No metric has the timeouts of Java clients, or the latency of `SCAN` and `RANGE`. |
@@ -37,10 +36,13 @@ Figures are of 0.7.0 or its development builds, unless they name another version
 | Upgrades | The first start after 0.6.2 needs up to 32 MiB for a copy of the newest log segment, and its warning understates that. |
 | Volumes | Seen once under overload: reads were `UNAVAILABLE` [just after](decisions/check-0.7-volumes.md#unexplained) `restore --volumes` had exited 0. A power cut a second after a restore that one node missed needs the command again. A sole coordinator that is restored with a cluster file which names a later one waits for that one. |
 | Coordinators | A shard without a leader blocks `recover --coordinators` until `recover --lost-nodes`. Empty coordinators lose settings, outcomes and the audit log. |
-| Coordinators | After a power cut, one broken link between two of three coordinators, or between two servers that share half of the witness shards, keeps the whole cluster from serving. If half of the witness shards are lost for good, no stop is OK. |
+| Coordinators | If half of the witness shards are lost for good, no stop is OK. |
 | Upgrades | At cluster version 8, a shard whose disks are all from before a move blocks `stop` until `upgrade finalize`, and no message says so. |
 | Volumes | A cold start beside a server that has missed the end of the latest snapshot window [keeps the cluster down](bugs/seed-61001284.md) until `recover --resume-history`. |
 | Commands | A live `export` of a range that has lost rows exits 75, although no repetition helps. The admin routes take a null `grace_ms`, `volume_snapshots` or `release_after_ms` for an absent one. |
+| Holds | By reading, a new leader whose clock is up to 10 s ahead [makes a hold seem older](bugs/fences-1.md), so a delayed `start` without `--stop-id` can release a later stop. `outcome` shows a start that its client rejected for a younger hold as OK. A start that will be refused can log a problem of a snapshot window. |
+| Backup | By reading, the guard of a backup's cut [counts](bugs/repository-2.md) the outgoing replica of a move in progress as a holder that remains. |
+| Users | Seen once each: `user rotate --password-file F` on a bind-mounted file rotates and then exits 1, without naming `F.*.pending`, which has the password. The option replaces a dangling symbolic link. |
 | Upgrades | No test fails if a new change lacks its gate. |
 | Backup | The first backup of a recreated cluster, or after a loss of all coordinators below cluster version 9, cannot notice a mount that is missing on every machine. |
 | Scale | A search of the balancer, a measurement of the disks and the last step of `status` [visit all shards](decisions/leader-at-scale.md): 5 to 40 ms with 10,000, and up to 110 in cold code. Creating such a cluster takes one turn of 0.3 s. A router has a connection to every server. |
@@ -50,13 +52,13 @@ Figures are of 0.7.0 or its development builds, unless they name another version
 | RESP | Clients that send one command at a time get no backpressure while a router connects. On 12 just-started servers whose hosts withheld 20 to 55% of their time, 2.6% of the first 10 s failed. TLS handshakes of the RESP and HTTP ports do not yield. |
 | RESP | On an overloaded machine, a half-closed pipeline of 20,000 writes once had only 1,024 applied. The likely cause is by design: an end of input 50 ms after the last command counts as a client's timeout. At twice the sustainable rate, 12% of the writes there ended `UNKNOWN`. |
 | Prune | One server deletes the files, and the job shows no progress while the servers read. A schedule reads an older kept backup again only when it deletes the one before it. Files of interrupted uploads stay while their layer is needed. |
-| Backup | A cut needs all shards within one pause. With 10,000 shards on one overloaded machine, 7 of 8 default backups got theirs, and up to 2.4% of the RESP writes timed out meanwhile. The eighth exited 75. A notice says that a cut "needed" a pause that it only took over from an earlier backup. |
+| Backup | A cut needs all shards within one pause. With 10,000 shards on one overloaded machine, 7 of 8 default backups got theirs, and up to 2.4% of the RESP writes timed out meanwhile. The eighth exited 75. |
 | HTTP | By reading, a large import can take 500 MiB of the node's heap. |
 | Lost nodes | If donor and recipient both lose a move, its range refuses requests until an operator imports the saved rows and accepts the loss. No alert names such a range, and the model has none. A shard without a survivor cannot be recreated: no backup succeeds, and the remedy is `salvage` into a new cluster. |
 | Lost nodes | A node that was declared lost, but only cut off, serves until it reaches a survivor. That notice is not durable, and cannot reach a node with the certificate of a removed CA, or of 0.6.2 or earlier. |
-| Lost nodes | The operator must know whether a donor's saved rows or the backup are newer. `recover --coordinators` waits for replaced coordinators until they are deleted from the cluster file. |
+| Lost nodes | `repair accept-loss` [does not wait](bugs/lineage-4.md) for the entry that ends it, and below cluster version 9 the rows of an unprepared copy [are still served](bugs/lineage-1.md). `recover --coordinators` waits for replaced coordinators until they are deleted from the cluster file. |
 | Old disks | A shard of one replica on an old disk has lost its later writes without a warning. So has a shard with every replica and witness on an old disk, if it has lost no move. |
-| Users | A node that has missed a removal, or is empty, serves that credential the rows that it can reach, and its own routes, until it hears of the change. `POST /v1/restore/volumes` lists no credential files if the snapshots predate the first change of users. |
+| Users | A node that has missed a removal, or is empty, serves that credential the rows that it can reach, and its own routes, until it hears of the change. |
 | Recovery | A group of three still [waits](../docs/internals/recovery.md) if a second replica crashes within 2 minutes of a silent death, or if one of three machines that each run a coordinator and a server stays off after all stopped. |
 | Store | A long reader pins other ranges too if its changed rows do not fit twice. Opening a rebuilt replica scans metadata on the event loop. An ingestion waits for a compaction. Some aborts are followed by 300 MiB of compaction. At 40,000 table files, each flush and each ingestion of a moved chunk takes [50 to 100 ms](decisions/dense-servers.md). |
 | Splits | A shard visits each of its occupied chunks in one turn. The mean chunk stays between 48 and 96 MiB. The reads that measure the halves go on under a hold. |
@@ -70,7 +72,7 @@ Figures are of 0.7.0 or its development builds, unless they name another version
 | Placement | By reading, a full server with 16 or more shards that rules pin can keep other full servers from shedding chunks. In one run on an overloaded machine, no move committed for 60 s until the load ended. |
 | Page | Only the latest 100 to 200 ended jobs are listed. |
 | Code | Three relays, two hedging clients and two histories of leaderships [remain separate](decisions/package-layers.md#what-was-not-unified). `RaftGroup` has about 730 lines. |
-| Commands | `status --json` of empty coordinators suggests `--bootstrap` although the servers have a history. `init` does not warn that unequal zones give one server all shards. `recover --trust-disks`, `credentials reload` and a failed schedule repeat a message for each node or replica. |
+| Commands | `GET /v1/node` of an empty coordinator mentions `--bootstrap` although the servers have a history. `init` does not warn that unequal zones give one server all shards. `recover --trust-disks`, `credentials reload` and a failed schedule repeat a message for each node or replica. |
 | Manual | It has about 35,000 words, against an aim of 30,000. |
 
 ## Missed targets
