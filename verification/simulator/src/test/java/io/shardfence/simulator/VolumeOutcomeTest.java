@@ -75,6 +75,18 @@ class VolumeOutcomeTest {
     }
 
     @Test
+    void startBesideAWorkingServerThatNeverConfirmsEndsUnderLeaderChanges() {
+        openWindowWithoutLastServer();
+        int silentServer = servers.get(1).getId();
+        cluster.getNetwork()
+                .addFilter((sender, receiver, lane, message) -> receiver != silentServer || !message.hasVolume());
+        simulation.getScheduler().repeat(3_000, () -> simulation.getOperator().requestStepDown(3_000));
+
+        assertThat(requireOk(Commands.createStartByStopId("start", "night")).getVolumesConsistent())
+                .isFalse();
+    }
+
+    @Test
     void laterStopDoesNotJoinAWindowThatHasLostItsMajority() {
         openWindowWithoutLastServer();
         servers.get(1).replaceDisk(new FakeDisk(simulation.getScheduler()));

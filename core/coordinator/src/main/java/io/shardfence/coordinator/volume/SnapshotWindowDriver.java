@@ -45,6 +45,11 @@ public final class SnapshotWindowDriver {
     /** However old the window is, a new leader gives the nodes this long to answer its own notices. */
     private static final long MIN_REPORT_WAIT_MS = 1_000;
 
+    /** With the window's id. The record begins when a leader first defers a start, and outlasts that start's timeout. */
+    private static final String START_RECORD_PREFIX = "deferred-start-";
+
+    private static final long START_RECORD_DURATION_MS = 2 * STRAGGLER_TIMEOUT_US / 1_000;
+
     private static final long SURVEY_INTERVAL_MS = 1_000;
 
     private final LeaderContext context;
@@ -107,8 +112,9 @@ public final class SnapshotWindowDriver {
             survey.sendRequests(volumes.getMarkedNodes());
         }
         long waitMs = context.getNowMs() - Math.max(call.getArrivalMs(), noticeTimeMs);
+        long totalWaitMs = Math.max(waitMs, measureDeferralMs());
         if (volumes.getMarkedNodes().stream()
-                .noneMatch(node -> !confirmedNodes.contains(node) && mayAnswer(node, waitMs))) {
+                .noneMatch(node -> !confirmedNodes.contains(node) && mayAnswer(node, waitMs, totalWaitMs))) {
             proposeAction(WindowAction.newBuilder()
                     .setProblem(
                             "nodes are down or replicas were rebuilt, which leaves no majority of confirmed volumes in "
@@ -204,11 +210,20 @@ public final class SnapshotWindowDriver {
         return volumes.listWindowHolds().stream().anyMatch(hold -> HoldActions.mayRelease(start, hold));
     }
 
-    /** Every coordinator times a node's absence, so the wait for a dead one ends although the leader changes. */
-    private boolean mayAnswer(int node, long waitMs) {
+    /** Returns for how long this leader and its predecessors have deferred a start. */
+    private long measureDeferralMs() {
+        String id = START_RECORD_PREFIX + notice.getWindowId();
+        if (context.timers().findRecord(id).isEmpty()) {
+            context.timers().putExpiringRecord(id, 0, START_RECORD_DURATION_MS);
+        }
+        return context.timers().getElapsedMs(id);
+    }
+
+    /** {@code waitMs} is this leader's part of {@code totalWaitMs}. Every coordinator times a node's absence. */
+    private boolean mayAnswer(int node, long waitMs, long totalWaitMs) {
         long timeoutMs = STRAGGLER_TIMEOUT_US / 1_000;
         return waitMs < MIN_REPORT_WAIT_MS
-                || (waitMs < timeoutMs
+                || (totalWaitMs < timeoutMs
                         && (context.liveness().isWorking(node)
                                 || context.liveness().getUnsteadyMs(node) < timeoutMs));
     }

@@ -3,6 +3,7 @@ package io.shardfence.server.resp;
 import static io.shardfence.server.resp.TestConnection.encodeCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardfence.fakes.KnownBugs;
 import io.shardfence.transport.MemoryBudget;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -76,6 +77,26 @@ class DelayedCloseTest {
 
         assertThat(connection.channel.config().isAutoRead()).isFalse();
         assertThat(keyspace.getPendingCount()).isZero();
+    }
+
+    /** The same input from a live client, which sends on whenever the router reads. Only reading past the backlog could show that. */
+    @Test
+    void livePipelineIsConfirmedWhileMemoryIsShort() {
+        connection.budget.openAccount(() -> {}, () -> {}).addBytes(connection.budget.getLimitBytes() / 4);
+        connection.sendBytes(
+                "GET other\n" + encodeCommand("SET", "other", "v").repeat(2_000) + RECEIVE_BUFFER.repeat(40));
+        connection.runLoop(LoopMonitor.MIN_LAG_MS + 50);
+        connection.readReplies();
+
+        for (int elapsedMs = 0; elapsedMs < 1_000; elapsedMs++) {
+            connection.runLoop(1);
+            if (connection.channel.config().isAutoRead()) {
+                connection.sendBytes(RECEIVE_BUFFER);
+            }
+        }
+
+        KnownBugs.expectFailure(
+                "merged-1", () -> assertThat(keyspace.getPendingCount()).isPositive());
     }
 
     /** A busy connection is never silent, but no backlog arrives this slowly. */
