@@ -9,6 +9,7 @@ import io.shardfence.protocol.wire.CopyRecord;
 import io.shardfence.protocol.wire.LossAcceptance;
 import io.shardfence.protocol.wire.ShardStatus;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -41,7 +42,7 @@ final class LossAcceptanceFinisher {
         Set<Long> moveIds = context.state().getCopies().stream()
                 .map(CopyRecord::getMoveId)
                 .filter(moveId -> moveId != 0)
-                .collect(Collectors.toUnmodifiableSet());
+                .collect(Collectors.toCollection(TreeSet::new));
         if (appliedAcceptanceTimeUs != acceptance.getTimeUs()) {
             appliedAcceptanceTimeUs = acceptance.getTimeUs();
             awaitedMoveIds = moveIds;
