@@ -68,8 +68,12 @@ final class TestPeer implements Endpoint, AutoCloseable {
                 .build());
     }
 
+    /** It waits for the logic thread, which passes the address on to the table loop, because a later send may go there directly. */
     void setNode(NodeInfo node) {
-        runtime.execute(() -> runtime.getEnvironment().network().setNodes(List.of(node)));
+        runtime.callOnEventLoop(() -> {
+            runtime.getEnvironment().network().setNodes(List.of(node));
+            return node;
+        });
     }
 
     void setVersions(int minVersion, int maxVersion, int activeVersion) {
