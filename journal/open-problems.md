@@ -15,9 +15,9 @@ Figures are of 0.7.0 or its development builds, unless they name another version
 |---|---|
 | Copies | On one-core servers, one run of 0.5.0 had moves in flight for 182 s at 9 MiB/s, and failed the check of promise 8. A later build passed at 11 MiB/s. |
 | Copies | A slow or rebuilding replica slows or pauses the moves into its shard. An absent one pauses them for 15 s, and needs a rebuild if a job then goes on without it. |
-| Copies | While a recipient [compacts level 0](bugs/level-0-collapse.md), copies to its shards pause, and `status` shows only `copying`. If users' writes keep that compaction running, a shard takes one file every 30 s. By reading, that aborts moves, whose timeout without progress is 10 s. Rebuilds do not pause. |
+| Copies | While a recipient [compacts level 0](bugs/level-0-collapse.md), copies to its shards pause, and `status` shows only `copying`. If users' writes keep that compaction running, a shard takes one file every 30 s. That aborted no move in two runs. Rebuilds do not pause. |
 | Pacer | Among delays with another cause, it tolerates stalls of up to 35 ms that the job does cause. That rule was tested only against a model. |
-| Reshard | Its cutover blocks the writes of all its chunks until the slowest shard has prepared: 1 to 1.5 s on 48 machines, and in a model 3 s for 10,000 shards. RESP writes fail after 1.8 s. It cannot commit while stops follow each other within 0.6 s. |
+| Reshard | Its cutover blocks the writes of all its chunks until the slowest shard has prepared: 1 to 1.5 s on 48 machines, and in a model 3 s for 10,000 shards. RESP writes fail after 1.8 s. It commits only in a gap between stops that is as long as that cutover. |
 | Repair | A repair that needs chunk moves waits under a hold. An exchange of replicas can run beside a repair. The balancer can pause for 90 s while a server's loss is undecided. |
 | Damage | Damage in a log or a level-0 file costs a rebuild of the whole server. By reading, so does damage in a file that has just become obsolete. |
 | Damage | A node exits on a failed sync, on corruption with fewer than three replicas, and on a second corruption while `damaged/` exists. One shard without an intact peer blocks that server's rebuilds. |
