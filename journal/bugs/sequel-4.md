@@ -7,4 +7,4 @@
 - **Rejected.** Beginning a history, which would also change what a prune keeps and what a restore selects by default.
 - **Tests.** `UndoAccidentTest.refusesATimeAcrossARestoreIntoTheSameCluster`.
 - **Cost.** Up to three more manifest reads. The refusal also covers a restore that was begun and abandoned, and the finalized upgrade of a cluster that was once restored. `--backup` still works there.
-- **What remains.** Two backups from below cluster version 9 do not show a restore between them.
+- **What remains.** Two backups from below cluster version 9 do not show a restore between them. Nor does the repository know of a restore before the first backup after it, so until then `--as-of` selects a discarded backup, as a later test showed.

@@ -87,6 +87,24 @@ class VolumeOutcomeTest {
     }
 
     @Test
+    void secondStartOfAWindowHasItsOwnTimeout() {
+        openWindowWithoutLastServer();
+        requireOk(Commands.createVolumeStop("second"));
+        requireOk(Commands.createStartByStopId("first-start", "night"));
+        simulation.getScheduler().runFor(6_000);
+        int slowServer = servers.get(1).getId();
+        long answerTimeMs = simulation.getScheduler().getNowMs() + 2_500;
+        cluster.getNetwork()
+                .addFilter((sender, receiver, lane, message) -> receiver != slowServer
+                        || !message.hasVolume()
+                        || simulation.getScheduler().getNowMs() >= answerTimeMs);
+
+        assertThat(requireOk(Commands.createStartByStopId("second-start", "second"))
+                        .getVolumesConsistent())
+                .isTrue();
+    }
+
+    @Test
     void laterStopDoesNotJoinAWindowThatHasLostItsMajority() {
         openWindowWithoutLastServer();
         servers.get(1).replaceDisk(new FakeDisk(simulation.getScheduler()));

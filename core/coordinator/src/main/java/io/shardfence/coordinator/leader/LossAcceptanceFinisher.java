@@ -3,11 +3,12 @@ package io.shardfence.coordinator.leader;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.context.Proposer;
 import io.shardfence.coordinator.context.ShardRanges;
+import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.PositionSet;
 import io.shardfence.protocol.wire.CoordinatorAction;
 import io.shardfence.protocol.wire.CopyRecord;
 import io.shardfence.protocol.wire.LossAcceptance;
-import io.shardfence.protocol.wire.ShardStatus;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -57,14 +58,21 @@ final class LossAcceptanceFinisher {
         }
     }
 
-    /** A coordinator that has just started has no reports, which shows nothing. */
+    /** A coordinator that has just started has no reports, which shows nothing. An unrelated shard may be down for long. */
     private boolean isAppliedByAllShards(LossAcceptance acceptance) {
+        PositionSet accepted = new PositionSet(acceptance.getPositionsList());
         return IntStream.range(0, context.state().getTopology().getShardsCount())
                         .allMatch(shard -> context.reports().getReport(shard).getRaftTerm() != 0
-                                || context.state().membership.getStatus(shard) == ShardStatus.SHARD_STATUS_FORMING
-                                || context.state().membership.getStatus(shard) == ShardStatus.SHARD_STATUS_RETIRED)
-                && new ShardRanges(context)
-                        .findAcceptanceWait(new PositionSet(acceptance.getPositionsList()))
-                        .isEmpty();
+                                || !ownsAnyPosition(shard, accepted))
+                && new ShardRanges(context).findAcceptanceWait(accepted).isEmpty();
+    }
+
+    private boolean ownsAnyPosition(int shard, PositionSet positions) {
+        ChunkSpace space = context.state().map.getSpace();
+        List<Long> bounds = positions.bounds();
+        return IntStream.range(0, bounds.size() / 2)
+                .mapToObj(index -> ChunkSpace.createRange(
+                        space.getChunk(bounds.get(2 * index)), space.getChunk(bounds.get(2 * index + 1)) + 1))
+                .anyMatch(range -> context.state().map.ownsAnyChunk(shard, range));
     }
 }

@@ -45,7 +45,7 @@ public final class SnapshotWindowDriver {
     /** However old the window is, a new leader gives the nodes this long to answer its own notices. */
     private static final long MIN_REPORT_WAIT_MS = 1_000;
 
-    /** With the window's id. The record begins when a leader first defers a start, and outlasts that start's timeout. */
+    /** With the start's id. The record begins when a leader first defers a start, and outlasts that start's timeout. */
     private static final String START_RECORD_PREFIX = "deferred-start-";
 
     private static final long START_RECORD_DURATION_MS = 2 * STRAGGLER_TIMEOUT_US / 1_000;
@@ -112,7 +112,7 @@ public final class SnapshotWindowDriver {
             survey.sendRequests(volumes.getMarkedNodes());
         }
         long waitMs = context.getNowMs() - Math.max(call.getArrivalMs(), noticeTimeMs);
-        long totalWaitMs = Math.max(waitMs, measureDeferralMs());
+        long totalWaitMs = Math.max(waitMs, measureDeferralMs(command.getId()));
         if (volumes.getMarkedNodes().stream()
                 .noneMatch(node -> !confirmedNodes.contains(node) && mayAnswer(node, waitMs, totalWaitMs))) {
             proposeAction(WindowAction.newBuilder()
@@ -210,9 +210,9 @@ public final class SnapshotWindowDriver {
         return volumes.listWindowHolds().stream().anyMatch(hold -> HoldActions.mayRelease(start, hold));
     }
 
-    /** Returns for how long this leader and its predecessors have deferred a start. */
-    private long measureDeferralMs() {
-        String id = START_RECORD_PREFIX + notice.getWindowId();
+    /** Returns for how long this leader and its predecessors have deferred the start {@code commandId}. */
+    private long measureDeferralMs(String commandId) {
+        String id = START_RECORD_PREFIX + commandId;
         if (context.timers().findRecord(id).isEmpty()) {
             context.timers().putExpiringRecord(id, 0, START_RECORD_DURATION_MS);
         }
