@@ -174,7 +174,7 @@ class DamagedFileTest {
 
         TestCluster.waitUntil(
                 "every replica has saved its rows",
-                () -> cluster.getAdmin().getStatus().getScrub().getSavedFileCount() == 3);
+                () -> cluster.getAdmin().getStatus().getScrub().getSavedFilesCount() == 3);
         assertThat(TestRows.readRows(cluster)).hasSize(ROW_COUNT - 1);
         String prefix = servers.get(0) + ":";
         String savedFile = cluster.runCli("status")
