@@ -383,17 +383,17 @@ class RepositoryBackupTest {
         changeRows(IntStream.range(0, 100));
         SOURCE.runJson(0, "job", "pause", job);
         // A restart would lose the cut only if the store had been flushed since.
-        BackupQuery release = BackupQuery.newBuilder()
-                .setBackupId(lostId)
-                .setAction(CutAction.CUT_ACTION_RELEASE)
-                .build();
         try (ShardfenceClient client = TestRows.connectClient(SOURCE)) {
             for (int node : SOURCE.getAdmin()
                     .getTopology()
                     .getShards(0)
                     .getReplicasList()
                     .subList(0, lostCount)) {
-                client.sendBackupQuery(node, 0, release, Duration.ofMinutes(1)).join();
+                // A follower applies the cut late, and would pin it after the release.
+                waitUntil(
+                        "node " + node + " has pinned the cut",
+                        () -> queryCutIndex(client, node, 0, lostId, CutAction.CUT_ACTION_RETAIN) > 0);
+                queryCutIndex(client, node, 0, lostId, CutAction.CUT_ACTION_RELEASE);
             }
         }
         unblockUploads();
@@ -468,15 +468,11 @@ class RepositoryBackupTest {
             // Its requests follow any that the interrupted attempt still sends.
             laterCut.takeCut(status, maxPause, Duration.ZERO);
 
-            BackupQuery query = BackupQuery.newBuilder()
-                    .setBackupId("interrupted")
-                    .setAction(CutAction.CUT_ACTION_RETAIN)
-                    .build();
             for (ShardCut shard : laterCut.getShards()) {
                 for (int node : shard.getNodesList()) {
-                    QueryResult result = client.sendBackupQuery(node, shard.getShard(), query, Duration.ofMinutes(1))
-                            .join();
-                    assertThat(result.reply().getBackup().getCut().getIndex()).isZero();
+                    assertThat(queryCutIndex(
+                                    client, node, shard.getShard(), "interrupted", CutAction.CUT_ACTION_RETAIN))
+                            .isZero();
                 }
             }
         } finally {
@@ -523,6 +519,14 @@ class RepositoryBackupTest {
                 "one hold is released", () -> SOURCE.getAdmin().getBriefStatus().getHoldsCount() == 1);
         SOURCE.runJson(3, "start", "--stop-id", "killed");
         SOURCE.runJson(0, "start", "--stop-id", "running");
+    }
+
+    private static long queryCutIndex(ShardfenceClient client, int node, int shard, String backupId, CutAction action) {
+        BackupQuery query =
+                BackupQuery.newBuilder().setBackupId(backupId).setAction(action).build();
+        QueryResult result = client.sendBackupQuery(node, shard, query, Duration.ofMinutes(1))
+                .join();
+        return result.reply().getBackup().getCut().getIndex();
     }
 
     /** The claim of a backup, which precedes its uploads, fails while {@code data} is a regular file. */

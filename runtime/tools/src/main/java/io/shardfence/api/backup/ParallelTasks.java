@@ -24,7 +24,7 @@ public final class ParallelTasks {
         R runTask(I input) throws IOException, InterruptedException;
     }
 
-    /** Returns the results in order of completion. The first failure interrupts the other tasks and is rethrown. */
+    /** Returns the results in the order of {@code inputs}. The first failure interrupts the other tasks and is rethrown. */
     public static <I, R> List<R> runTasks(List<I> inputs, Task<I, R> task) throws IOException, InterruptedException {
         return runTasks(inputs, THREAD_COUNT, task);
     }
@@ -34,12 +34,15 @@ public final class ParallelTasks {
         ExecutorService executor = Executors.newFixedThreadPool(threadCount);
         try {
             CompletionService<R> completions = new ExecutorCompletionService<>(executor);
-            for (I input : inputs) {
-                var unused = completions.submit(() -> task.runTask(input));
+            List<Future<R>> futures = inputs.stream()
+                    .map(input -> completions.submit(() -> task.runTask(input)))
+                    .toList();
+            for (int completedCount = 0; completedCount < futures.size(); completedCount++) {
+                awaitTask(completions.take());
             }
             List<R> results = new ArrayList<>();
-            while (results.size() < inputs.size()) {
-                results.add(awaitTask(completions.take()));
+            for (Future<R> future : futures) {
+                results.add(awaitTask(future));
             }
             return results;
         } finally {
