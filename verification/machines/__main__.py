@@ -35,7 +35,12 @@ def prepare_setup(options: Namespace) -> None:
     initial_shard_count = options.initial_shards or shard_count // 4
     command = [options.launcher, "init", "--dir", options.setup, "--hosts", ",".join(options.servers), "--stopped"]
     command += ["--coordinator-hosts", ",".join(options.coordinators), "--base-port", options.base_port]
-    command += ["--shards", shard_count, "--chunks", options.chunks, "--initial-shards", initial_shard_count]
+    command += ["--shards", shard_count, "--chunks", options.chunks]
+    if options.initial_weight:
+        weights = [options.initial_weight if shard < initial_shard_count else 1 for shard in range(shard_count)]
+        command += ["--initial-weights", ",".join(map(str, weights))]
+    else:
+        command += ["--initial-shards", initial_shard_count]
     subprocess.run([*map(str, command), "--data-root", options.data_root], check=True, stdout=subprocess.DEVNULL)
     layout = Layout(options.operator, options.loaders, options.stores, options.base_port, initial_shard_count)
     (options.setup / LAYOUT_FILE_NAME).write_text(json.dumps(dataclasses.asdict(layout)))
@@ -45,7 +50,7 @@ def prepare_setup(options: Namespace) -> None:
 def start_machine(machine: Machine, options: Namespace) -> None:
     """Starts the sampler, the repository and the nodes: a new cluster, or after a power cut the one on the disks."""
     if not machine.find_pid("sample"):
-        machine.record_event("machine", role=machine.role, name=machine.node.name if machine.node else machine.host)
+        machine.record_event("machine", role=machine.role, name=machine.node.name if machine.node else machine.host, host=machine.host)
         machine.start_stage("sample")
         if machine.role == "store":
             store.start_store(machine, options.weed)
@@ -75,6 +80,7 @@ def preload_rows(machine: Machine, options: Namespace) -> None:
 
 def start_load(machine: Machine, options: Namespace) -> None:
     """Starts the users' load, which runs until `check`."""
+    machine.record_event("load", protocol=options.protocol)
     load.start_loader(machine, options, options.write_rate)
 
 
@@ -85,7 +91,7 @@ def check_load(machine: Machine, _: Namespace) -> None:
 
 def run_phases(machine: Machine, options: Namespace) -> None:
     """Runs phases on the operator's machine, in order. Exits with 1 if one has failed."""
-    operator = Operator(machine, options.duration, options.timeout)
+    operator = Operator(machine, options.duration, options.timeout, options.range)
     has_failed = False
     for name in options.names:
         result = operator.run_phase(name)
@@ -152,11 +158,12 @@ def parse_options() -> Namespace:
 
     stage = add_stage("prepare", prepare_setup)
     for name in "servers", "coordinators", "loaders", "stores":
-        stage.add_argument(f"--{name}", nargs="+", required=True, metavar="HOST")
+        stage.add_argument(f"--{name}", nargs="+", required=True, metavar="HOST[@ZONE]" if name in ("servers", "coordinators") else "HOST")
     stage.add_argument("--operator", required=True, metavar="HOST")
     stage.add_argument("--data-root", required=True)
     stage.add_argument("--chunks", type=int, required=True)
     stage.add_argument("--initial-shards", type=int, help="the shards on which the chunks begin; by default a quarter")
+    stage.add_argument("--initial-weight", type=int, help="all shards begin with chunks, and the initial ones with this many times more")
     stage.add_argument("--base-port", type=int, default=7400, help="the first of 120")
     stage = add_stage("start", start_machine, *ALL_ROLES)
     stage.add_argument("--weed", default="weed", help="the SeaweedFS program")
@@ -174,7 +181,8 @@ def parse_options() -> Namespace:
     add_stage("check", check_load, "loader")
     stage = add_stage("phases", run_phases, "operator")
     stage.add_argument("names", nargs="+", choices=PHASES)
-    stage.add_argument("--duration", type=int, default=20, help="the seconds of `stopped`, `stops`, `aborts` and `schedule`")
+    stage.add_argument("--duration", type=int, default=20, help="the seconds of `stopped`, `stops`, `aborts`, `drains` and `schedule`")
+    stage.add_argument("--range", default="0%..100%", help="the positions that a reshard moves")
     stage.add_argument("--timeout", type=int, default=300, help="the seconds after which another phase fails")
     for stage in add_stage("faults", set_faults, "coordinator"), add_stage("inject", inject_faults, "coordinator"):
         stage.add_argument("kinds", nargs="+", choices=faults.FAULT_KINDS)

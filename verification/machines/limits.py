@@ -39,7 +39,10 @@ def measure_link_mib_per_s(host: str, port: int) -> float:
 
 def measure_limits(machine: Machine, start_unix_s: float) -> None:
     """All machines of a role send to the next one at once, so each link carries that rate in both directions."""
-    hosts = machine.layout.stores if machine.role == "store" else [node.host for node in machine.cluster.get_nodes("server")]
+    last_servers_by_host = {node.host: node for node in machine.cluster.get_nodes("server")}
+    if machine.node and machine.node != last_servers_by_host[machine.host]:
+        return
+    hosts = machine.layout.stores if machine.role == "store" else list(last_servers_by_host)
     sleep_until(start_unix_s)
     link_mib_per_s = measure_link_mib_per_s(hosts[(hosts.index(machine.host) + 1) % len(hosts)], machine.sink_port)
     disk_mib_per_s = measure_disk(machine.directory).write_mib_per_s

@@ -1,5 +1,6 @@
 """The operator's phases. Between them a hold keeps the chunks where they are."""
 
+import itertools
 import json
 import signal
 import subprocess
@@ -24,13 +25,15 @@ MAX_STOP_GAP_S = 8
 MIN_MOVE_COUNT = 100
 MAX_IDLE_POLL_COUNT = 3
 SCHEDULE_INTERVAL = "1m"
+DRAIN_COUNT = 64
 
 
 class Operator:
-    def __init__(self, machine: Machine, duration_s: int, timeout_s: int) -> None:
+    def __init__(self, machine: Machine, duration_s: int, timeout_s: int, reshard_range: str) -> None:
         self.machine = machine
         self.duration_s = duration_s
         self.timeout_s = timeout_s
+        self.reshard_range = reshard_range
 
     def send_request(self, path: str, body: Json | None = None) -> Json:
         """Retries across the coordinators until the outcome is definite."""
@@ -96,18 +99,31 @@ class Operator:
         page = self.send_request("/v1/history?limit=10000")
         while changes.extend(page["changes"]) or page["next"]:
             page = self.send_request(f"/v1/history?limit=10000&cursor={page['next']}")
-        chunks: list[Json] = []
-        page = self.send_request("/v1/map?limit=10000")
-        while chunks.extend(page["chunks"]) or page["next"]:
-            page = self.send_request(f"/v1/map?limit=10000&from={page['next']}")
-        self.machine.record_event("history", changes=changes, chunks=chunks)
+        runs: list[Json] = []
+        for owner, group in itertools.groupby(self.read_chunks(), lambda chunk: chunk["owner"]):
+            chunks = list(group)
+            runs.append({"start": chunks[0]["start"], "end": chunks[-1]["end"], "owner": owner})
+        self.machine.record_event("history", changes=changes, runs=runs)
 
-    def wait_for_start(self) -> None:
+    def read_chunks(self) -> Iterator[Json]:
+        page = self.send_request("/v1/map?limit=10000")
+        yield from page["chunks"]
+        while page["next"]:
+            page = self.send_request(f"/v1/map?limit=10000&from={page['next']}")
+            yield from page["chunks"]
+
+    def wait_for_health(self) -> None:
+        """Waits until `health` passes and no node is down."""
+
         def is_healthy() -> bool:
-            node = self.machine.cluster.get_nodes("coordinator")[0]
-            return self.machine.http.send_request(node, "/v1/health", timeout_s=10)[0] == 200
+            nodes = self.machine.cluster.get_nodes("coordinator")
+            codes = (self.machine.http.send_request(node, "/v1/health", timeout_s=10)[0] for node in nodes)
+            return next((code for code in codes if code in (200, 409)), None) == 200 and not self.get_status()["down_nodes"]
 
         wait_until("the cluster is healthy", is_healthy, self.timeout_s, 1)
+
+    def wait_for_start(self) -> None:
+        self.wait_for_health()
         # `shardfence bench` releases no hold of this name.
         self.send_command("/v1/stop", hold=HOLD)
 
@@ -128,9 +144,9 @@ class Operator:
             self.send_command(f"/v1/rules/{rule}/remove")
 
     def begin_reshard(self) -> str:
-        """Moves all chunks to the shards on which they began."""
+        """Moves the chunks of --range to the initial shards."""
         targets = list(range(self.machine.layout.initial_shard_count))
-        return str(self.send_command("/v1/jobs", kind="reshard", range="0%..100%", to=targets)["id"])
+        return str(self.send_command("/v1/jobs", kind="reshard", range=self.reshard_range, to=targets)["id"])
 
     def run_reshard(self) -> None:
         job = self.begin_reshard()
@@ -204,6 +220,22 @@ class Operator:
             start_commands(self.machine, self.duration_s, "aborts")
             return wait_for_bench(self.machine)
 
+    def run_drains(self) -> Json:
+        """Drains the last shards, all at once. Aborts the jobs that outlast --duration."""
+        shards = self.send_request("/v1/shards")["shards"][-DRAIN_COUNT:]
+        jobs = [self.send_command("/v1/jobs", kind="drain", shard=shard["shard"])["id"] for shard in shards]
+        with self.release_holds():
+            start_s = time.monotonic()
+            with suppress(TimeoutError):
+                wait_until("the drains have ended", lambda: not self.send_request("/v1/status")["active_jobs"], self.duration_s)
+            elapsed_s = time.monotonic() - start_s
+        states = [self.send_request(f"/v1/jobs/{job}") for job in jobs]
+        unfinished_jobs = [job for job, state in zip(jobs, states) if state["state"] != "committed"]
+        for job in unfinished_jobs:
+            self.send_command(f"/v1/jobs/{job}/abort")
+        chunk_count = sum(state["progress"]["chunks_done"] for state in states)
+        return {"chunk_count": chunk_count, "chunks_per_s": round(chunk_count / elapsed_s), "unfinished_count": len(unfinished_jobs)}
+
     def run_backup(self) -> Json:
         return {"output": self.run_cli("backup", "--repository", REPOSITORY)}
 
@@ -270,6 +302,7 @@ PHASES: dict[str, Callable[[Operator], Json | None]] = {
     "reshard": Operator.run_reshard,
     "stops": Operator.run_stops,
     "aborts": Operator.run_aborts,
+    "drains": Operator.run_drains,
     "backup": Operator.run_backup,
     "schedule": Operator.run_schedule,
     "idle": Operator.wait_for_jobs,
@@ -279,6 +312,7 @@ PHASES: dict[str, Callable[[Operator], Json | None]] = {
     "repair": Operator.run_repair,
     "death": Operator.run_death,
     "recovery": Operator.wait_for_recovery,
+    "health": Operator.wait_for_health,
     "restore": Operator.run_restore,
     "history": Operator.record_history,
 }

@@ -10,7 +10,7 @@ from typing import TypeVar
 from blackbox.record import Json
 from machines.faults import FAULT_KINDS, get_fault_kind
 from machines.results import MachineResults, Results, sum_machine_ms
-from machines.traces import format_outages, trace_slow_writes
+from machines.traces import TAKEOVER_BOUNDS_S, format_outages, format_takeovers, trace_slow_writes
 
 T = TypeVar("T")
 MIB = 1 << 20
@@ -102,7 +102,9 @@ class PhaseReport:
         each = [machine.sum_changes(self.start_s, self.measured_end_s) for machine in machines]
         totals: Counter[str] = sum(each, Counter())
         machine_ms = sum_machine_ms(totals)
-        shares = totals["user_ms"], totals["busy_ms"] - totals["user_ms"], totals["iowait_ms"], totals["steal_ms"], totals["idle_ms"]
+        # Each node's samples have the whole machine's time, but only its own process's.
+        user_ms = sum(changes["user_ms"] * self.results.node_counts_by_host[machine.host] for machine, changes in zip(machines, each))
+        shares = user_ms, totals["busy_ms"] - user_ms, totals["iowait_ms"], totals["steal_ms"], totals["idle_ms"]
         busiest = max(changes["busy_ms"] / sum_machine_ms(changes) for changes in each)
         machine_s = len(machines) * max(1, self.measured_end_s - self.start_s)
         rates = f"{totals['sent_bytes'] / MIB / machine_s:.1f}, {totals['sent_packets'] / machine_s:.0f}", f"{totals['disk_busy_ms'] / machine_s / 10:.0f}%"
@@ -128,19 +130,29 @@ class PhaseReport:
         return [self.label, "; ".join(cells)]
 
     def format_writes(self) -> list[object]:
-        windows = self.results.select_events("loader", "writes", self.start_s, self.end_s)
-        counts: Counter[int] = Counter()
-        for window in windows:
-            counts.update({int(latency_us): count for latency_us, count in window["counts_by_us"].items()})
+        """The operator's own writes go to the chunks that move."""
+        loaders = self.results.select_machines("loader")
+        writers = [[loader for loader in loaders if protocol in loader.protocols] for protocol in ("java", "resp")]
+        java, resp, moving = (self.select_windows(machines) for machines in (*writers, self.results.select_machines("operator")))
+        write_count = sum(sum(window["counts_by_us"].values()) for window in java + resp)
         terms = [state["term"] for state in self.results.select_events("operator", "cluster", self.start_s, self.end_s)] or [0]
         fault_count = len(self.results.select_events("coordinator", "fault", self.start_s, self.end_s))
         elections = f"{terms[-1] - terms[0]}, {fault_count}", sum(changes["elections_total"] for changes in self.changes.values())
-        if not counts:
-            return [self.label, 0, "", "", *elections]
-        slowest_ms = max(window.get("slowest_ms", 0) for window in windows)
-        latencies = f"{find_latency_ms(counts, 0.5):.1f} / {find_latency_ms(counts, 0.99):.0f} / {slowest_ms:.0f}"
-        rate = f"{counts.total() / (self.end_s - self.start_s):,.0f}"
-        return [self.label, rate, latencies, sum(window["failures"] for window in windows), *elections]
+        return [self.label, f"{write_count / (self.end_s - self.start_s):,.0f}", *map(format_windows, (java, resp, moving)), *elections]
+
+    def select_windows(self, machines: list[MachineResults]) -> list[Json]:
+        return [window for machine in machines for window in machine.events["writes"] if self.start_s <= window["time"] <= self.end_s]
+
+
+def format_windows(windows: list[Json]) -> str:
+    counts: Counter[int] = Counter()
+    for window in windows:
+        counts.update({int(latency_us): count for latency_us, count in window["counts_by_us"].items()})
+    failure_count = sum(window["failures"] for window in windows)
+    if not counts:
+        return f"none; {failure_count}" if windows else ""
+    slowest_ms = max(window.get("slowest_ms", 0) for window in windows)
+    return f"{find_latency_ms(counts, 0.5):.1f} / {find_latency_ms(counts, 0.99):.0f} / {slowest_ms:.0f}; {failure_count}"
 
 
 def find_latency_ms(counts_by_us: Counter[int], fraction: float) -> float:
@@ -188,10 +200,12 @@ def print_report(options: Namespace) -> None:
     header = "Phase | Open moves | What they waited for | Servers' threads that waited for a core"
     print_table("Waiting, up to the 90%", header, (phase.format_waits() for phase in phases))
     print_table("The last servers", "Phase | Compared with the median server", (phase.format_tail() for phase in jobs))
-    header = "Phase | Writes/s | p50 / p99 / max, ms | Failed operations | Coordinator terms, faults | Shard elections"
+    header = "Phase | Writes/s | Java: p50 / p99 / max, ms; failed operations | RESP | To moving chunks | Coordinator terms, faults | Shard elections"
     print_table("Users", header, (phase.format_writes() for phase in phases))
     traces = ([phase.label, *trace] for phase in phases if (trace := trace_slow_writes(results, phase.start_s, phase.end_s)))
     print_table("The slowest writes", "Phase | The slowest | Its replicas | The server with a replica for most of the slowest", traces)
     print_table("Outages", "Fault | Slowest write, ms | Failed operations | Last write of over 1 s ended after, s", format_outages(results))
     header = f"Fault | Stops, aborts | p50 / p90 / p99 / max, ms | Beside {FULL_MOVE_COUNT} moves or more | Of those | The slowest"
     print_table("Time to safe", header, format_commands(results))
+    header = f"Fault | Count | {' | '.join(f'To {bound} s' for bound in TAKEOVER_BOUNDS_S[1:])} | The first 0.5 s over the last interval"
+    print_table("Commits a second after a fault of the leader", header, format_takeovers(results))

@@ -25,6 +25,8 @@ class MachineResults:
                         self.events[event["type"]].append(event)
         self.name: str = self.events["machine"][0]["name"]
         self.role: str = self.events["machine"][0]["role"]
+        self.host: str = self.events["machine"][0]["host"]
+        self.protocols = {load["protocol"] for load in self.events["load"]}
         self.samples = self.events["sample"]
         self.sample_times = [sample["time"] for sample in self.samples]
 
@@ -42,6 +44,7 @@ class MachineResults:
 class Results:
     def __init__(self, paths: Iterable[Path]) -> None:
         self.machines = [MachineResults(path) for path in paths]
+        self.node_counts_by_host = Counter(machine.host for machine in self.machines)
 
     def select_machines(self, role: str) -> list[MachineResults]:
         return [machine for machine in self.machines if machine.role == role]

@@ -1,13 +1,17 @@
-"""Relates the slowest writes to their shards and servers, and the faults of servers to what users saw."""
+"""Relates the slowest writes to their shards and servers, and faults to what users saw."""
 
+import bisect
+import itertools
 from collections import Counter
 from collections.abc import Iterable
 
 from blackbox.record import Json
+from machines.faults import FAULT_INTERVAL_S, FAULT_KINDS
 from machines.results import Results, sum_machine_ms
 
 TRACED_WINDOW_COUNT = 200
 SILENCE_OBSERVATION_S = 20
+TAKEOVER_BOUNDS_S = 0, 0.25, 0.5, 0.75, 1, 1.5, FAULT_INTERVAL_S
 
 
 def find_owner(history: Json, position: str, unix_s: float) -> tuple[int, bool]:
@@ -15,7 +19,7 @@ def find_owner(history: Json, position: str, unix_s: float) -> tuple[int, bool]:
     changes = [change for change in history["changes"] if change["start"] <= position <= change["end"]]
     is_moving = any(abs(change["time_us"] / 1e6 - unix_s) < 5 for change in changes)
     later = [change["from"] for change in changes if change["time_us"] / 1e6 > unix_s]
-    final = [chunk["owner"] for chunk in history["chunks"] if chunk["start"] <= position <= chunk["end"]]
+    final = [run["owner"] for run in history["runs"] if run["start"] <= position <= run["end"]]
     return (later + final)[0], is_moving
 
 
@@ -41,6 +45,27 @@ def describe_server(results: Results, name: str, start_s: float, end_s: float) -
     changes = next(server for server in results.select_machines("server") if server.name == name).sum_changes(start_s, end_s)
     machine_ms = sum_machine_ms(changes)
     return f"{name} ({100 * changes['busy_ms'] / machine_ms:.0f}% busy, {100 * changes['steal_ms'] / machine_ms:.0f}% stolen)"
+
+
+def format_takeovers(results: Results) -> Iterable[list[object]]:
+    """Gives the commits a second during rebalances, by the time since a fault of the leader. The last interval has the steady rate."""
+    histories = results.select_events("operator", "history")
+    commit_times = sorted(change["time_us"] / 1e6 for history in histories[-1:] for change in history["changes"])
+    faults = []
+    for phase in results.select_events("operator", "phase"):
+        times = [time for time in commit_times if phase["start"] <= time <= phase["end"]]
+        if phase["name"] == "rebalance" and times:
+            faults += results.select_events("coordinator", "fault", times[0], times[-1] - FAULT_INTERVAL_S)
+
+    def compute_rate(fault_times: list[float], start_s: float, end_s: float) -> float:
+        counts = (bisect.bisect(commit_times, time + end_s) - bisect.bisect(commit_times, time + start_s) for time in fault_times)
+        return sum(counts) / len(fault_times) / (end_s - start_s)
+
+    for kind in FAULT_KINDS:
+        if fault_times := [fault["time"] for fault in faults if fault["kind"] == kind]:
+            rates = [compute_rate(fault_times, *bounds) for bounds in itertools.pairwise(TAKEOVER_BOUNDS_S)]
+            share = compute_rate(fault_times, 0, 0.5) / max(1, rates[-1])
+            yield [kind, len(fault_times), *(f"{rate:,.0f}" for rate in rates), f"{100 * share:.0f}%"]
 
 
 def format_outages(results: Results) -> Iterable[list[object]]:
