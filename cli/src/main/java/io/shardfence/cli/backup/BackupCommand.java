@@ -100,7 +100,7 @@ public final class BackupCommand extends ChangeCommand {
             SubmittedJob job = new JobLauncher(admin, getClusterFile(), getTimeout()).submitJob(command, repository);
             printNotice("the job goes on without this command; to end it, run: "
                     + formatCommand("abort " + Text.quoteForShell(job.getId())));
-            JobResult result = new JobWatcher(admin, getErr()).awaitResult(job);
+            JobResult result = SubmittedJob.requireResult(new JobWatcher(admin, getErr()).awaitEnd(job));
             JobLauncher.requireVisibleBackup(repository, result);
             Map<String, Object> tree = BackupReports.createResultTree(repository, result);
             tree.put("job", job.getId());

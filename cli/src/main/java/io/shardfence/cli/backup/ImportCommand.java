@@ -57,7 +57,8 @@ public final class ImportCommand extends ClusterCommand {
                 overwrite ? "cluster, with --overwrite" : "cluster",
                 /* needsCluster= */ true);
         FileImport.Result result = new FileImport(
-                        new LoadJobs(admin, getTimeout(), new JobWatcher(admin, getErr())::awaitResult),
+                        new LoadJobs(
+                                admin, getTimeout(), job -> new JobWatcher(admin, getErr()).awaitLoadResult(job, null)),
                         overwrite,
                         temporaryDirectory.getPath(),
                         sortMemoryBytes,

@@ -183,7 +183,7 @@ public final class RestoreCommand extends ChangeCommand {
     }
 
     private LoadJobs createJobs(AdminClient admin) {
-        return new LoadJobs(admin, getTimeout(), new JobWatcher(admin, getErr())::awaitResult);
+        return new LoadJobs(admin, getTimeout(), job -> new JobWatcher(admin, getErr()).awaitLoadResult(job, findId()));
     }
 
     private int reportResult(Restore.Result result, Map<String, Object> tree, UnaryOperator<String> formatWithVerb) {

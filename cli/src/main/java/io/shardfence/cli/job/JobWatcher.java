@@ -4,11 +4,14 @@ import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.backup.job.SubmittedJob;
 import io.shardfence.cli.support.Text;
+import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.JobResult;
+import io.shardfence.protocol.wire.OutcomeStatus;
 import java.io.PrintWriter;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Shows a job's progress: redrawn in place on a terminal, and as occasional lines in a log. */
 public final class JobWatcher {
@@ -40,14 +43,28 @@ public final class JobWatcher {
         return awaitEnd(jobId, () -> admin.getJob(jobId));
     }
 
-    /** Prints the notices of a repository job until it ends. Throws an {@link AdminException} unless it commits. */
-    public JobResult awaitResult(SubmittedJob job) throws InterruptedException {
-        return SubmittedJob.requireResult(awaitEnd(job));
+    /**
+     * Prints the notices of a restore's or import's job until it ends. Throws an {@link AdminException} unless it commits.
+     *
+     * @param commandId repeats the command, unlike the job's generated id; null if the command takes none
+     */
+    public JobResult awaitLoadResult(SubmittedJob job, @Nullable String commandId) throws InterruptedException {
+        return SubmittedJob.requireResult(awaitEnd(commandId, () -> printNotices(job.pollJob())));
     }
 
-    /** As {@link #awaitResult}, but it returns the job however it ends. */
+    /** Prints the notices of a repository job that has the command's id, and returns the job however it ends. */
     public Job awaitEnd(SubmittedJob job) throws InterruptedException {
-        return awaitEnd(job.getId(), () -> printNotices(job.pollJob()));
+        Job ended = awaitEnd(job.getId(), () -> printNotices(job.pollJob()));
+        if (!job.hadEndedBeforeSubmission()
+                || ended.getFailure().getStatus() != OutcomeStatus.OUTCOME_STATUS_RETRYABLE) {
+            return ended;
+        }
+        // Exit code 75 would ask for yet another repetition with this id.
+        return ended.toBuilder()
+                .setFailure(Outcomes.createRejected("job " + job.getId()
+                        + " has failed, perhaps after a part of its work, and only a new --id repeats it: "
+                        + ended.getFailure().getReason()))
+                .build();
     }
 
     private Job printNotices(Job job) {
@@ -58,7 +75,7 @@ public final class JobWatcher {
         return job;
     }
 
-    private Job awaitEnd(String jobId, Supplier<Job> poller) throws InterruptedException {
+    private Job awaitEnd(@Nullable String commandId, Supplier<Job> poller) throws InterruptedException {
         try {
             Job job = poller.get();
             while (!job.hasEndTimeUs()) {
@@ -70,8 +87,8 @@ public final class JobWatcher {
             return job;
         } catch (AdminException e) {
             clearProgress();
-            err.println("The job has begun, but its state is unknown. To wait again, repeat this command with --id "
-                    + Text.quoteForShell(jobId));
+            err.println("The job has begun, but its state is unknown. To wait again, repeat this command"
+                    + (commandId == null ? "" : " with --id " + Text.quoteForShell(commandId)));
             throw e;
         }
     }

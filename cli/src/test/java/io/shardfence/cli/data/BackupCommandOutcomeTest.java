@@ -91,9 +91,7 @@ class BackupCommandOutcomeTest {
 
         CliResult repetition = SOURCE.runCli("backup", getRepositoryOption(), "--id=tonight");
 
-        KnownBugs.expectFailure(
-                "backups-10",
-                () -> assertThat(repetition.exitCode()).as(repetition.err()).isIn(0, 3));
+        assertThat(repetition.expectExitCode(3).err()).contains("only a new --id repeats it");
     }
 
     @Test
@@ -108,8 +106,7 @@ class BackupCommandOutcomeTest {
                 TARGET.pauseNode("coordinator-1");
                 try {
                     return new JobWatcher(admin.withTimeout(Duration.ofMillis(200)), new PrintWriter(advice))
-                            .awaitEnd(job.getId())
-                            .getResult();
+                            .awaitLoadResult(job, "drill");
                 } finally {
                     TARGET.signalNode("coordinator-1", "CONT");
                 }
@@ -130,7 +127,7 @@ class BackupCommandOutcomeTest {
 
         CliResult repetition = TARGET.runCli("restore", getRepositoryOption(), "--id=" + printedId.group(1));
 
-        KnownBugs.expectFailure("backups-11", () -> repetition.expectExitCode(0));
+        repetition.expectExitCode(0);
     }
 
     @Test

@@ -34,7 +34,7 @@ final class RestoreSources {
     static LoadJobs createJobs(TestCluster cluster, ThrowingConsumer<SubmittedJob> onSubmitted) {
         return new LoadJobs(cluster.getAdmin(), Duration.ofSeconds(30), job -> {
             onSubmitted.accept(job);
-            return new JobWatcher(cluster.getAdmin(), new PrintWriter(Writer.nullWriter())).awaitResult(job);
+            return new JobWatcher(cluster.getAdmin(), new PrintWriter(Writer.nullWriter())).awaitLoadResult(job, null);
         });
     }
 

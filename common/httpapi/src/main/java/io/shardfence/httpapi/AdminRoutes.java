@@ -5,6 +5,7 @@ import com.google.protobuf.Message;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.BriefStatusReply;
 import io.shardfence.protocol.wire.ErrorReply;
 import java.util.ArrayList;
 import java.util.List;
@@ -94,9 +95,18 @@ public final class AdminRoutes {
     }
 
     /** Returns the message that is the HTTP body of {@code reply}. */
-    public static Message encodeReply(AdminReply reply) {
+    public static Message encodeReply(AdminRequest request, AdminReply reply) {
         if (reply.hasError()) {
             return ErrorReply.newBuilder().setOutcome(reply.getError()).build();
+        } else if (request.getStatus().getBrief()) {
+            BriefStatusReply.Builder brief = BriefStatusReply.newBuilder();
+            reply.getStatus().getAllFields().forEach((field, value) -> {
+                FieldDescriptor briefField = BriefStatusReply.getDescriptor().findFieldByName(field.getName());
+                if (briefField != null) {
+                    brief.setField(briefField, value);
+                }
+            });
+            return brief.build();
         }
         return (Message) reply.getField(
                 AdminReply.getDescriptor().findFieldByNumber(reply.getKindCase().getNumber()));

@@ -6,6 +6,7 @@ import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.BackupOperationRequest;
+import io.shardfence.protocol.wire.BriefStatusReply;
 import io.shardfence.protocol.wire.CheckReply;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CommandReply;
@@ -19,6 +20,7 @@ import io.shardfence.protocol.wire.RecoverRequest;
 import io.shardfence.protocol.wire.ReloadCredentialsReply;
 import io.shardfence.protocol.wire.ShardChunksQuery;
 import io.shardfence.protocol.wire.ShardChunksReply;
+import io.shardfence.protocol.wire.StatusReply;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -168,8 +170,12 @@ public final class OpenApi {
         if (reply.equals(CommandReply.getDescriptor()) || reply.equals(CheckReply.getDescriptor())) {
             failures.add(schemas.referToReply(reply));
         }
+        List<Map<String, Object>> successes = new ArrayList<>(List.of(schemas.referToReply(reply)));
+        if (reply.equals(StatusReply.getDescriptor())) {
+            successes.add(schemas.referToReply(BriefStatusReply.getDescriptor()));
+        }
         return createObject(
-                "200", describeBody("Done.", List.of(schemas.referToReply(reply))),
+                "200", describeBody("Done.", successes),
                 "default", describeBody("See outcome.status. After 503, send the same id again.", failures));
     }
 

@@ -66,6 +66,27 @@ class AdminRoutesTest {
                         .anyMatch(route -> (String.join(".", route.fieldPath()) + ".").startsWith(kind + ".")));
     }
 
+    @Test
+    void briefStatusOmitsTheFieldsThatItDoesNotCompute() {
+        AdminRequest.Builder request = AdminRequest.newBuilder();
+        request.getStatusBuilder().setBrief(true);
+        AdminReply.Builder reply = AdminReply.newBuilder();
+        reply.getStatusBuilder().setShardCount(60).addHoldsBuilder().setName("nightly");
+
+        byte[] body = Json.formatBytes(AdminRoutes.encodeReply(request.build(), reply.build()));
+
+        assertThat(Json.parseObject(body))
+                .containsKeys("shard_count", "holds", "last_backup")
+                .doesNotContainKeys(
+                        "unavailable_shard_count",
+                        "problem_count",
+                        "serving_shard_count",
+                        "topology_version",
+                        "down_nodes",
+                        "balanced");
+        assertThat(AdminRoutes.decodeReply(request.build(), body)).isEqualTo(reply.build());
+    }
+
     @ParameterizedTest
     @MethodSource("listRoutes")
     void randomRequestsAndRepliesSurviveEncoding(AdminRoute route) {
@@ -76,7 +97,8 @@ class AdminRoutesTest {
             reply.setField(route.getReplyField(), fillMessage(reply.newBuilderForField(route.getReplyField()), random));
 
             HttpCall call = AdminRoutes.encodeRequest(request);
-            byte[] replyBody = Json.formatBytes(AdminRoutes.encodeReply(reply.build()));
+            byte[] replyBody =
+                    Json.formatBytes(AdminRoutes.encodeReply(AdminRequest.getDefaultInstance(), reply.build()));
 
             assertThat(decodeCall(call.method(), call.target(), call.body().getBytes(UTF_8)))
                     .isEqualTo(request);

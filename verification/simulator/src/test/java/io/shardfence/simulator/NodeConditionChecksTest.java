@@ -81,10 +81,12 @@ class NodeConditionChecksTest {
 
         CheckReply check = checkStrictHealth();
 
-        KnownBugs.expectFailure("week-4", () -> {
-            assertThat(check.getOk()).as(check.getSummary()).isFalse();
-            assertThat(check.toString()).contains(server.getInfo().getName());
-        });
+        String name = server.getInfo().getName();
+        assertThat(check.getOk()).as(check.getSummary()).isFalse();
+        assertThat(check.getSummary()).contains(name);
+        assertThat(check.getWarningsList())
+                .anyMatch(warning -> warning.contains("hung disk") && warning.contains(name));
+        assertThat(simulation.readStatus().getDownNodesList()).containsExactly(name);
     }
 
     private CheckReply checkRestart(String host) {

@@ -298,7 +298,7 @@ public final class AdminClient implements AutoCloseable {
         return runQuery(createStatusRequest()).getStatus();
     }
 
-    /** As {@link #getStatus}, without the fields whose cost grows with the cluster. */
+    /** As {@link #getStatus}, with only the fields of {@code BriefStatusReply}. The others have their default values. */
     public StatusReply getBriefStatus() {
         return runQuery(createBriefStatusRequest()).getStatus();
     }

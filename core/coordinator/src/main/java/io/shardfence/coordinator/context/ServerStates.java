@@ -34,6 +34,19 @@ public record ServerStates(
         return node.hasMaintenanceEndTimeUs() && node.getMaintenanceEndTimeUs() > context.getNowUs();
     }
 
+    /** Returns whether operators should see {@code node} as down. */
+    public static boolean isDown(LeaderContext context, NodeInfo node) {
+        return !context.liveness().isReachable(node.getId()) || isStalled(context, node);
+    }
+
+    /** Returns whether {@code node} sends heartbeats, but has not worked for the repair timeout. Without replicas, no group shows that. */
+    public static boolean isStalled(LeaderContext context, NodeInfo node) {
+        return context.liveness().isReachable(node.getId())
+                && !context.liveness().isWorking(node.getId())
+                && context.liveness().getSilentMs(node.getId())
+                        >= context.state().getSettings().getRepairTimeoutMs();
+    }
+
     /** Returns the servers that would be repaired, now or after the repair timeout, had fewer fallen silent together. */
     public static List<NodeInfo> listDeferredServers(LeaderContext context) {
         return context.state().getTopology().getNodesList().stream()

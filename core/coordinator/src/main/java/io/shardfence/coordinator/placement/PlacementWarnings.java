@@ -22,7 +22,8 @@ public record PlacementWarnings(LeaderContext context) {
 
     public List<String> describeWarnings() {
         Stream<String> maintenance = context.state().getTopology().getNodesList().stream()
-                .filter(node -> ServerStates.isInMaintenance(context, node))
+                .filter(node ->
+                        node.getRole() == NodeRole.NODE_ROLE_SERVER && ServerStates.isInMaintenance(context, node))
                 .limit(MAX_LISTED_SERVER_COUNT)
                 .map(node -> node.getName() + " is in maintenance, and is not repaired before "
                         + Instant.ofEpochSecond(node.getMaintenanceEndTimeUs() / 1_000_000));

@@ -44,6 +44,14 @@ record HealthWarnings(LeaderContext context, List<GroupCondition> groups) {
             warnings.add(joinNames(lostNames)
                     + " can never return; run `shardfence node replace` or `node remove` for each");
         }
+        List<String> stalledNames = context.state().getTopology().getNodesList().stream()
+                .filter(node -> ServerStates.isStalled(context, node))
+                .map(NodeInfo::getName)
+                .toList();
+        if (!stalledNames.isEmpty()) {
+            warnings.add("a hung disk or cut links keep " + joinNames(stalledNames)
+                    + " from working, although heartbeats arrive; check the disk and the network");
+        }
         List<NodeInfo> deferredServers = ServerStates.listDeferredServers(context);
         if (!deferredServers.isEmpty()) {
             long silentMs = deferredServers.stream()
@@ -125,7 +133,7 @@ record HealthWarnings(LeaderContext context, List<GroupCondition> groups) {
     List<String> describeStrictFailures(CriticalZones zones) {
         List<String> failures = new ArrayList<>();
         List<String> downNodes = context.state().getTopology().getNodesList().stream()
-                .filter(node -> !context.liveness().isReachable(node.getId()))
+                .filter(node -> ServerStates.isDown(context, node))
                 .map(NodeInfo::getName)
                 .toList();
         if (!downNodes.isEmpty()) {

@@ -174,7 +174,7 @@ public record StatusQueries(
                 .addAllProblems(health.describeProblems(impaired))
                 .setProblemCount(impaired.size());
         topology.getNodesList().stream()
-                .filter(node -> !context.liveness().isReachable(node.getId()))
+                .filter(node -> ServerStates.isDown(context, node))
                 .forEach(node -> status.addDownNodes(node.getName()));
         state.getTopology().getNodesList().forEach(node -> addIfSlow(status, node));
 
@@ -205,7 +205,7 @@ public record StatusQueries(
                     .setId(node.getId())
                     .setName(node.getName())
                     .setRole(node.getRole())
-                    .setAlive(context.liveness().isReachable(node.getId()))
+                    .setAlive(!ServerStates.isDown(context, node))
                     .setLeaving(node.getLeaving())
                     .setReplicaCount(replicaCounts.get(node.getId())));
             NodeSummary.Builder summary = reply.getNodesBuilder(reply.getNodesCount() - 1);

@@ -199,14 +199,18 @@ public final class NodeActions {
         List<NodeInfo> servers = domain.listNodes(state.getTopology()).stream()
                 .filter(node -> node.getRole() == NodeRole.NODE_ROLE_SERVER)
                 .toList();
-        return servers.isEmpty()
-                ? Outcomes.createNotFound("the cluster has no server in " + domain)
-                : updateMaintenance(servers, maintenance.getDurationMs());
+        if (servers.isEmpty()) {
+            return Outcomes.createNotFound("the cluster has no server in " + domain);
+        }
+        // For a coordinator, it only suppresses the alerts.
+        boolean includesCoordinators = Topologies.getClusterVersion(state.getTopology()) >= VersionRange.VERSION_9;
+        return updateMaintenance(
+                includesCoordinators ? domain.listNodes(state.getTopology()) : servers, maintenance.getDurationMs());
     }
 
-    /** One topology version covers all {@code servers}, so that no leadership moves from one of them to another. */
-    private Outcome updateMaintenance(List<NodeInfo> servers, long durationMs) {
-        Set<Integer> ids = servers.stream().map(NodeInfo::getId).collect(Collectors.toCollection(TreeSet::new));
+    /** One topology version covers all {@code nodes}, so that no leadership moves from one of them to another. */
+    private Outcome updateMaintenance(List<NodeInfo> nodes, long durationMs) {
+        Set<Integer> ids = nodes.stream().map(NodeInfo::getId).collect(Collectors.toCollection(TreeSet::new));
         Topology.Builder next = state.getTopology().toBuilder();
         for (NodeInfo.Builder node : next.getNodesBuilderList()) {
             if (ids.contains(node.getId()) && durationMs == 0) {

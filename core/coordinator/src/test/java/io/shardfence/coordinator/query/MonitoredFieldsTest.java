@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.shardfence.coordinator.fixture.CoordinatorCluster;
 import io.shardfence.coordinator.fixture.Specs;
-import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.BriefStatusReply;
 import io.shardfence.protocol.wire.ClusterSpec;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.DomainMaintenanceCommand;
@@ -33,15 +33,17 @@ class MonitoredFieldsTest {
                 .getStatus();
 
         assertThat(brief.getShardCount()).isEqualTo(3);
-        KnownBugs.expectFailure("week-2", () -> {
-            for (String name :
-                    List.of("unavailable_shard_count", "problem_count", "serving_shard_count", "topology_version")) {
-                FieldDescriptor field = StatusReply.getDescriptor().findFieldByName(name);
-                if (!field.hasPresence() || brief.hasField(field)) {
-                    assertThat(brief.getField(field)).as(name).isEqualTo(full.getField(field));
-                }
+        List<String> httpFieldNames = BriefStatusReply.getDescriptor().getFields().stream()
+                .map(FieldDescriptor::getName)
+                .toList();
+        assertThat(brief.getAllFields().keySet()).map(FieldDescriptor::getName).isSubsetOf(httpFieldNames);
+        for (String name : httpFieldNames) {
+            FieldDescriptor field = StatusReply.getDescriptor().findFieldByName(name);
+            // These two contain the time of the request.
+            if (!List.of("time_us", "holds").contains(name)) {
+                assertThat(brief.getField(field)).as(name).isEqualTo(full.getField(field));
             }
-        });
+        }
     }
 
     /** The alert rules exclude a node by {@code shardfence_node_maintenance}, which follows this field. */
@@ -67,7 +69,6 @@ class MonitoredFieldsTest {
         assertThat(nodes)
                 .extracting(NodeSummary::getRole)
                 .containsExactlyInAnyOrder(NodeRole.NODE_ROLE_COORDINATOR, NodeRole.NODE_ROLE_SERVER);
-        assertThat(nodes).anyMatch(NodeSummary::hasMaintenanceEndTimeUs);
-        KnownBugs.expectFailure("week-5", () -> assertThat(nodes).allMatch(NodeSummary::hasMaintenanceEndTimeUs));
+        assertThat(nodes).allMatch(NodeSummary::hasMaintenanceEndTimeUs);
     }
 }

@@ -18,6 +18,7 @@ public final class SubmittedJob {
     private final Command command;
     private final RepositorySecrets secrets;
     private final boolean replayed;
+    private boolean wasSeenRunning;
 
     private SubmittedJob(AdminClient admin, Command command, RepositorySecrets secrets) {
         this.admin = admin;
@@ -54,9 +55,15 @@ public final class SubmittedJob {
         return replayed;
     }
 
+    /** Returns whether the command was a replay, and no {@link #pollJob} has found the job running. */
+    public boolean hadEndedBeforeSubmission() {
+        return replayed && !wasSeenRunning;
+    }
+
     /** Returns the job's current state, and hands the secrets over again if the cluster has lost them. */
     public Job pollJob() {
         Job job = admin.getJob(getId());
+        wasSeenRunning |= !job.hasEndTimeUs();
         if (job.getHasExpiredToken()) {
             throw Failures.createRetryable("the AWS session token has expired. Job " + getId()
                     + " keeps its finished work, and goes on once the command is repeated with a new token");

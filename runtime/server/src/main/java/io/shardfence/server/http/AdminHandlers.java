@@ -99,7 +99,7 @@ record AdminHandlers(ClusterClient client, Supplier<List<WaitingGroup>> waitingG
     private CompletableFuture<Response> encodeReply(AdminRequest request, AdminReply reply, Executor encoder) {
         int status = getHttpStatus(request, reply);
         Message body = addWaitingGroups(
-                AdminRoutes.encodeReply(Users.omitUserTable(BackupResponses.decodeOutcome(request, reply))));
+                AdminRoutes.encodeReply(request, Users.omitUserTable(BackupResponses.decodeOutcome(request, reply))));
         String leaderId = String.valueOf(reply.getLeaderNode());
         return CompletableFuture.supplyAsync(
                 () -> Response.createJson(status, body)

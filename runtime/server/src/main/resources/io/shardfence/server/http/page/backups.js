@@ -1,6 +1,7 @@
 // Shows the running backups, the last one that finished, a later failure and the schedule.
 import { createLabel, fillTable } from './dom.js';
 import { formatDuration, formatTime } from './format.js';
+import { findLatestFailures } from './problems.js';
 import { createProgress } from './tables.js';
 
 /** @typedef {import('./page.js').Reply} Reply */
@@ -11,8 +12,7 @@ export function showBackups({ active_jobs: activeJobs, last_backup: lastBackup, 
   const isBackup = (/** @type {Reply} */ job) => job.kind === 'backup';
   const rows = activeJobs.filter(isBackup).map((/** @type {Reply} */ job) =>
     [createLabel('neutral', `Running${job.stage ? ` (${job.stage})` : ''}`), job.id, describeTime(job.begin_time_us), job.progress ? createProgress(job.progress) : '']);
-  const lastJob = jobs.findLast((job) => isBackup(job) && job.end_time_us);
-  if (lastJob?.state === 'failed') rows.push([createLabel('critical', 'Failed'), lastJob.id, describeTime(lastJob.end_time_us), lastJob.failure?.reason ?? '']);
+  rows.push(...findLatestFailures(jobs, 'backup').map((job) => [createLabel('critical', 'Failed'), job.id, describeTime(job.end_time_us), job.failure?.reason ?? '']));
   rows.push(lastBackup
     ? [createLabel('ok', 'Last finished'), lastBackup.backup, describeTime(lastBackup.time_us), 'It holds the rows as of this time.']
     : [createLabel('neutral', 'None has finished'), '', '', 'A backup that is unconfirmed or damaged does not count.']);

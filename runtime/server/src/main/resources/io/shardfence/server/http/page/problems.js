@@ -20,7 +20,7 @@ const GROUP_CONDITIONS = {
 
 /** @type {Record<string, Condition & {detail: string}>} */
 const NODE_CONDITIONS = {
-  down: { severity: 'critical', label: 'Down', detail: 'The coordinator leader receives no heartbeat. Start the node, or replace it if its disk is lost.' },
+  down: { severity: 'critical', label: 'Down', detail: 'It sends no heartbeat, or has stalled. Start the node, or replace it if its disk is lost.' },
   maintenance: { severity: 'warning', label: 'Down for maintenance', detail: 'It is not repaired until its maintenance ends.' },
   diskFull: { severity: 'critical', label: 'Disk full', detail: 'Its replicas refuse writes. Free disk space, delete rows or add servers.' },
   diskFilling: { severity: 'warning', label: 'Disk filling', detail: `At least ${DISK_WARNING_PERCENT}% of the usable space is used. Delete rows or add servers.` },
@@ -87,6 +87,12 @@ function describeHealthCheck({ status, health }, listed) {
   return [...failures, ...warnings.map((/** @type {string} */ detail) => ({ severity: 'warning', label: 'Warning', subject: '', detail }))];
 }
 
+/** @param {Reply[]} jobs oldest first @param {string} kind @returns {Reply[]} for each repository, the last failed job unless a later one has succeeded */
+export function findLatestFailures(jobs, kind) {
+  const finished = jobs.filter((job) => job.kind === kind && job.end_time_us && job.state !== 'aborted');
+  return [...new Map(finished.map((job) => [job.repository, job])).values()].filter((job) => job.state === 'failed');
+}
+
 /** @param {Cluster} cluster @returns {Problem[]} the kinds with a bounded number of rows first */
 export function findProblems(cluster) {
   const { status, nodes } = cluster;
@@ -105,5 +111,7 @@ export function findProblems(cluster) {
   const oldHolds = status.holds.filter((/** @type {Reply} */ hold) => status.time_us - hold.since_us > HOLD_WARNING_AGE_US).map((/** @type {Reply} */ hold) =>
     ({ severity: 'warning', label: 'Old hold', subject: hold.name, detail: `It has stopped all moves for ${formatDuration(status.time_us - hold.since_us)}. Release it if its caller has ended.` }));
   const backups = (status.backup_schedule?.problems ?? []).map((/** @type {string} */ detail) => ({ severity: 'warning', label: 'Backup schedule', subject: '', detail }));
-  return [...summaries, ...describeHealthCheck(cluster, summaries), ...recoveries, ...findings, ...backups, ...oldHolds, ...warnings];
+  const failedJobs = ['backup', 'verify'].flatMap((kind) => findLatestFailures(cluster.jobs, kind)).map((job) =>
+    ({ severity: 'warning', label: `Failed ${job.kind}`, subject: job.id, detail: job.failure?.reason ?? '' }));
+  return [...summaries, ...describeHealthCheck(cluster, summaries), ...recoveries, ...findings, ...backups, ...failedJobs, ...oldHolds, ...warnings];
 }
