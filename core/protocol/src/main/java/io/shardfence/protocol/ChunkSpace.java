@@ -2,6 +2,7 @@ package io.shardfence.protocol;
 
 import io.shardfence.protocol.wire.ChunkRange;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
 import java.util.List;
 
 /** Divides the positions into {@code chunkCount} ranges whose sizes differ by at most 1. */
@@ -61,6 +62,13 @@ public record ChunkSpace(int chunkCount) {
     /** Returns the same positions among {@code factor} times as many chunks. */
     public static ChunkRange scaleRange(ChunkRange range, int factor) {
         return createRange(range.getStart() * factor, range.getEnd() * factor);
+    }
+
+    /** Returns the first index after {@code start} whose owner is another, or {@code end}. */
+    public static int findRunEnd(short[] owners, int start, int end) {
+        // Comparing the array with itself, shifted by one, uses vector instructions.
+        int offset = Arrays.mismatch(owners, start, end - 1, owners, start + 1, end);
+        return offset < 0 ? end : start + offset + 1;
     }
 
     public static ChunkRange createRange(int start, int end) {

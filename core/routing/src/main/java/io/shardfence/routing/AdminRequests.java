@@ -156,7 +156,8 @@ final class AdminRequests {
 
         void onReply(Attempt attempt, AdminReply reply) {
             requestIds.remove(attempt.node());
-            if (reply.getLeaderNode() != 0) {
+            // A follower without a leader has a stale map, so the next route page may be the leader's.
+            if (reply.getLeaderNode() != 0 || request.hasRoutePage()) {
                 leader = reply.getLeaderNode();
             }
             Outcome outcome = Outcomes.getOutcome(reply);
@@ -231,7 +232,10 @@ final class AdminRequests {
             int index = coordinators.contains(lastNode)
                     ? coordinators.indexOf(lastNode)
                     : env.random().nextInt(coordinators.size());
-            return Topologies.getNextNode(coordinators, index, this::isUsable);
+            // Every router refreshes its routes while chunks move, which is when the leader is busiest.
+            boolean avoidsLeader = request.hasRoutePage() && sentCount == 0;
+            return Topologies.getNextNode(
+                    coordinators, index, node -> isUsable(node) && !(avoidsLeader && node == leader));
         }
 
         private boolean isUsable(int node) {

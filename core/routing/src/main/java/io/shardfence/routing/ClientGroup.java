@@ -8,12 +8,12 @@ import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.Network;
 import io.shardfence.protocol.env.ReadPermit;
 import io.shardfence.protocol.env.RouterThread;
-import io.shardfence.protocol.wire.ChunkRange;
 import io.shardfence.protocol.wire.DataReply;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.Result;
 import io.shardfence.protocol.wire.RoutePage;
+import io.shardfence.protocol.wire.RoutePageQuery;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.protocol.wire.WriteId;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
@@ -217,13 +217,13 @@ public final class ClientGroup implements Endpoint {
                     thread.getScheduler().defer(() -> thread.getScheduler().schedule(0, task)));
         }
 
-        private void shareRoutePage(ChunkRange chunks, RoutePage page) {
+        private void shareRoutePage(RoutePageQuery query, RoutePage page) {
             thread.sendToLogicThread(
                     page.getSerializedSize(),
                     () -> members.stream()
                             .filter(other -> other != this)
                             .forEach(other ->
-                                    other.thread.executeLazily(() -> other.client.installRoutePage(chunks, page))));
+                                    other.thread.executeLazily(() -> other.client.installRoutePage(query, page))));
         }
     }
 

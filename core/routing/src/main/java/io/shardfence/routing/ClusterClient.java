@@ -16,7 +16,6 @@ import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.BackupQuery;
 import io.shardfence.protocol.wire.CheckEntries;
-import io.shardfence.protocol.wire.ChunkRange;
 import io.shardfence.protocol.wire.DataRelay;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.HistoryStatus;
@@ -27,6 +26,7 @@ import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.Result;
 import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.RoutePage;
+import io.shardfence.protocol.wire.RoutePageQuery;
 import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.SalvageRows;
 import io.shardfence.protocol.wire.ScanKeys;
@@ -91,7 +91,7 @@ public final class ClusterClient implements Endpoint {
     }
 
     /** Makes this new client a member of a {@link ClientGroup}. It runs on the thread of {@code primary}. */
-    void joinGroup(ClusterClient primary, IntSupplier memberCount, BiConsumer<ChunkRange, RoutePage> pageListener) {
+    void joinGroup(ClusterClient primary, IntSupplier memberCount, BiConsumer<RoutePageQuery, RoutePage> pageListener) {
         operations.joinGroup(primary.operations, memberCount);
         routes.shareFetches(memberCount, pageListener);
         scanCursors.shareCursors(primary.scanCursors);
@@ -109,8 +109,8 @@ public final class ClusterClient implements Endpoint {
         return operations.copyAdoptedTimes();
     }
 
-    void installRoutePage(ChunkRange chunks, RoutePage page) {
-        routes.installSharedPage(chunks, page);
+    void installRoutePage(RoutePageQuery query, RoutePage page) {
+        routes.installPage(query, page);
     }
 
     /** Returns the id of the history that has answered this client, or 0 before its first answer. A node's own client returns 0. */

@@ -332,8 +332,7 @@ final class DataOperations implements RefusalHandler.Operations {
         if (node == LeaderCache.NO_NODE) {
             operation.shard = shard;
             windows.releaseSlot(operation);
-            // The route may be from a history that a restore of volumes has undone.
-            routes.onOwnerUnavailable(operation.position);
+            routes.onImpossibleRoute();
             operation.failureCause = "is not in the topology, and no coordinator has sent a newer one";
             return;
         }
@@ -433,7 +432,7 @@ final class DataOperations implements RefusalHandler.Operations {
     public void retryOperation(PendingOperation operation, String cause, long minDelayMs, long nowMs) {
         windows.releaseSlot(operation);
         if (Backoff.getDelayMs(operation.attempt) > 0) {
-            routes.onOwnerUnavailable(operation.position);
+            routes.onOwnerUnavailable();
         }
         operation.failureCause = cause;
         operation.dueMs = nowMs + Math.max(minDelayMs, Backoff.getDelayMs(operation.attempt));
@@ -493,6 +492,7 @@ final class DataOperations implements RefusalHandler.Operations {
         long timeoutAtMs = Math.min(silentSinceMs + timeoutMs, operation.sentMs + timeoutMs + SHARD_QUEUE_ALLOWANCE_MS);
         if (nowMs - silentSinceMs >= PeerHealth.MIN_SILENCE_TIMEOUT_MS) {
             watchForSuccessor(operation.shard, operation.node, nowMs);
+            routes.onOwnerUnavailable();
         }
         operation.dueMs = Math.min(timeoutAtMs, nowMs + PeerHealth.MIN_SILENCE_TIMEOUT_MS);
         if (nowMs >= timeoutAtMs) {

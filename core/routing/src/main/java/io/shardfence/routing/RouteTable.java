@@ -1,69 +1,70 @@
 package io.shardfence.routing;
 
 import io.shardfence.protocol.ChunkSpace;
+import io.shardfence.protocol.RoutePages;
+import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.env.Environment;
+import io.shardfence.protocol.env.VersionRange;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.ChunkRange;
 import io.shardfence.protocol.wire.RoutePage;
 import io.shardfence.protocol.wire.RoutePageQuery;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.Topology;
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import java.util.Arrays;
-import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.IntSupplier;
 
 /**
- * The presumed owner of each chunk. A page begins as the map of version 0 and is corrected by the shards' hints, so a
- * lookup never waits and routing works without a coordinator. Fetching a page only saves redirects.
+ * The presumed owner of each chunk. It begins as the map of version 0 and is corrected by the shards' hints, so a lookup never waits and
+ * routing works without a coordinator.
+ *
+ * <p>A miss also starts a refresh, which reads from the coordinators what has changed in the whole map since the previous one. That saves
+ * redirects, and is the only correction when the former owner cannot answer. See journal/decisions/route-refresh.md.
  */
 final class RouteTable {
     static final int NO_SHARD = -1;
 
-    private static final int PAGE_CHUNK_COUNT = 4_096;
-    private static final int MAX_CONCURRENT_FETCHES = 4;
+    private static final long NO_VERSION = -1;
     private static final long FETCH_TIMEOUT_MS = 2_000;
-    /** Per page, for a miss that has no hint or that keeps recurring. */
-    private static final long URGENT_FETCH_INTERVAL_MS = 200;
-    /** Over all pages, for misses that a hint corrects. This bounds the coordinators' load while chunks move. */
-    private static final long REFETCH_INTERVAL_MS = 500;
+    /** Between refreshes, for a miss that has no hint or that keeps recurring. */
+    private static final long URGENT_REFRESH_INTERVAL_MS = 200;
+    /** Between the refreshes of a process, for misses that a hint corrects. This bounds the coordinators' load while chunks move. */
+    private static final long REFRESH_INTERVAL_MS = 500;
+    /** Each page of a refresh adds the urgent interval to the next one's delay, up to this many. Cluster version 8 has no deltas. */
+    private static final int MAX_DELAYING_PAGE_COUNT = 10;
+
+    private static final long FULL_REFRESH_INTERVAL_MS = 10_000;
     /** A request that was refused this many times is no longer following a short chain of hints. */
     private static final int URGENT_ATTEMPT_COUNT = 8;
 
     private final Environment env;
     private final TopologyCache topology;
     private final AdminRequests admin;
-    private final Int2ObjectLinkedOpenHashMap<Page> pages = new Int2ObjectLinkedOpenHashMap<>();
     private ChunkSpace space = new ChunkSpace(1);
     private Topology knownTopology = Topology.getDefaultInstance();
     private long mapVersion;
-    private int fetchCount;
-    private long nextRefetchMs = Long.MIN_VALUE;
+
+    /** Each chunk has its owner of {@link #baseVersion} or of a later version. No hint is stored here, since no delta would undo it. */
+    private ChunkOwners owners = new ChunkOwners(1);
+
+    /** These override {@link #owners} until the next page that covers them. */
+    private ChunkOwners hints = new ChunkOwners(1);
+
+    private long baseVersion = NO_VERSION;
+
+    /** The chunk at which the unfinished refresh continues, or 0. */
+    private int refreshCursor;
+
+    /** The lowest version among the pages of the unfinished refresh. */
+    private long refreshVersion;
+
+    private int refreshPageCount;
+    private boolean isFetching;
+    private long nextUrgentRefreshMs = Long.MIN_VALUE;
+    private long nextRefreshMs = Long.MIN_VALUE;
+    private long nextFullRefreshMs = Long.MIN_VALUE;
     private IntSupplier sharingTableCount = () -> 1;
-    private BiConsumer<ChunkRange, RoutePage> pageListener = (chunks, page) -> {};
-
-    private static final class Page {
-        final ChunkRange chunks;
-        final short[] owners;
-        long mapVersion = -1;
-        long nextFetchMs = Long.MIN_VALUE;
-
-        Page(ChunkRange chunks) {
-            this.chunks = chunks;
-            this.owners = new short[chunks.getEnd() - chunks.getStart()];
-            Arrays.fill(owners, (short) NO_SHARD);
-        }
-
-        /** Ignores the part of the range that lies outside this page. */
-        void setOwner(int start, int end, int owner) {
-            int from = Math.max(start, chunks.getStart()) - chunks.getStart();
-            int to = Math.min(end, chunks.getEnd()) - chunks.getStart();
-            if (from < to) {
-                Arrays.fill(owners, from, to, (short) owner);
-            }
-        }
-    }
+    private BiConsumer<RoutePageQuery, RoutePage> pageListener = (query, page) -> {};
 
     RouteTable(Environment env, TopologyCache topology, AdminRequests admin) {
         this.env = env;
@@ -72,18 +73,9 @@ final class RouteTable {
     }
 
     /** Passes each fetched page to {@code listener}. Together, {@code tableCount} such tables fetch as often as one. */
-    void shareFetches(IntSupplier tableCount, BiConsumer<ChunkRange, RoutePage> listener) {
+    void shareFetches(IntSupplier tableCount, BiConsumer<RoutePageQuery, RoutePage> listener) {
         sharingTableCount = tableCount;
         pageListener = listener;
-    }
-
-    /** Installs a page that another table of this process has fetched. */
-    void installSharedPage(ChunkRange chunks, RoutePage fetched) {
-        followTopology();
-        observeChunkCount(fetched.getChunkCount());
-        if (fetched.getChunkCount() == space.chunkCount()) {
-            installPage(getPage(chunks.getStart()), fetched);
-        }
     }
 
     /** Returns the highest map version in any result or route page so far. */
@@ -102,8 +94,7 @@ final class RouteTable {
     /** Forgets every route, and begins again from the present topology and {@code currentMapVersion}. */
     void resetRoutes(long currentMapVersion) {
         knownTopology = topology.getTopology();
-        space = new ChunkSpace(knownTopology.getChunkCount());
-        pages.clear();
+        clearRoutes();
         mapVersion = currentMapVersion;
     }
 
@@ -114,28 +105,17 @@ final class RouteTable {
         }
         env.tracer().hitProbe(ClientProbe.ROUTES_SPLIT);
         int factor = chunkCount / space.chunkCount();
-        List<Page> parents = List.copyOf(pages.values());
         space = new ChunkSpace(chunkCount);
-        pages.clear();
-        for (Page parent : parents) {
-            ChunkRange chunks = ChunkSpace.scaleRange(parent.chunks, factor);
-            for (int start = chunks.getStart(); start < chunks.getEnd(); start += PAGE_CHUNK_COUNT) {
-                Page page = addPage(start);
-                page.mapVersion = parent.mapVersion;
-                for (int offset = 0; offset < page.owners.length; offset++) {
-                    page.owners[offset] = parent.owners[(start + offset) / factor % PAGE_CHUNK_COUNT];
-                }
-            }
-        }
+        owners = owners.splitChunks(factor);
+        hints = hints.splitChunks(factor);
+        refreshCursor *= factor;
     }
 
     /** Returns the presumed owner of {@code position}, or {@link #NO_SHARD}. */
     int getOwner(long position) {
-        int chunk = getChunk(position);
-        Page page = getPage(chunk);
-        int owner = page.owners[chunk % PAGE_CHUNK_COUNT];
+        int owner = getPresumedOwner(getChunk(position));
         if (owner == NO_SHARD) {
-            fetchPage(page, true);
+            requestRefresh(true);
         }
         return owner;
     }
@@ -143,31 +123,79 @@ final class RouteTable {
     /** Records that {@code shard} does not own {@code position}, and named {@code ownerHint} or {@link #NO_SHARD}. */
     void onNotOwner(long position, int shard, int ownerHint, int attemptCount) {
         int chunk = getChunk(position);
-        Page page = getPage(chunk);
         boolean recurring = attemptCount >= URGENT_ATTEMPT_COUNT;
-        if (page.owners[chunk % PAGE_CHUNK_COUNT] == shard) {
+        if (getPresumedOwner(chunk) == shard) {
             if (ownerHint != NO_SHARD) {
                 env.tracer().hitProbe(ClientProbe.OWNER_HINT_FOLLOWED);
-                page.setOwner(chunk, chunk + 1, ownerHint);
+                hints.setOwner(chunk, chunk + 1, ownerHint);
             } else if (recurring) {
                 // The chain of hints from the first owner always leads to the present one.
-                setInitialOwners(page, chunk, chunk + 1);
+                setInitialOwners(hints, chunk, chunk + 1);
+                onImpossibleRoute();
             }
         }
-        fetchPage(page, ownerHint == NO_SHARD || recurring);
+        requestRefresh(ownerHint == NO_SHARD || recurring);
     }
 
-    /** Records that {@code position} stayed frozen for a shard's whole queue timeout, so its move may have committed. */
-    void onChunkFrozen(long position) {
-        fetchPage(getPage(getChunk(position)), true);
+    /** Records that a presumed owner neither served a chunk nor redirected. It may be a donor that is frozen or unreachable. */
+    void onOwnerUnavailable() {
+        requestRefresh(true);
     }
 
     /**
-     * Records that the presumed owner of {@code position} neither served it nor redirected. The chunk may have moved
-     * although its donor, frozen or unreachable, cannot say so.
+     * Records that a presumed owner is not in the topology, or knows nothing of its chunk. The route may be from a history that a restore
+     * of volumes has undone. Its versions then repeat, so that no delta would correct it.
      */
-    void onOwnerUnavailable(long position) {
-        fetchPage(getPage(getChunk(position)), false);
+    void onImpossibleRoute() {
+        long nowMs = env.scheduler().getNowMs();
+        if (nowMs >= nextFullRefreshMs && baseVersion != NO_VERSION) {
+            nextFullRefreshMs = nowMs + FULL_REFRESH_INTERVAL_MS;
+            baseVersion = NO_VERSION;
+            refreshCursor = 0;
+        }
+        requestRefresh(true);
+    }
+
+    /**
+     * Installs the reply to {@code query}, which this or another table of the process has sent, if it continues this table's refresh.
+     *
+     * @return whether the table has changed, so that its next query differs
+     */
+    boolean installPage(RoutePageQuery query, RoutePage page) {
+        followTopology();
+        int formerChunkCount = space.chunkCount();
+        observeChunkCount(page.getChunkCount());
+        if (page.getRunLengthsCount() == 0
+                || page.getChunkCount() != space.chunkCount()
+                || query.getChunks().getStart() != refreshCursor
+                || (query.hasAfterMapVersion() && query.getAfterMapVersion() > baseVersion)
+                || page.getMapVersion() < baseVersion) {
+            return space.chunkCount() != formerChunkCount;
+        }
+        env.tracer().hitProbe(ClientProbe.ROUTE_PAGE_INSTALLED);
+        observeMapVersion(page.getMapVersion());
+        int start = refreshCursor;
+        refreshVersion = start == 0 ? page.getMapVersion() : Math.min(refreshVersion, page.getMapVersion());
+        refreshPageCount = start == 0 ? 1 : refreshPageCount + 1;
+        for (int run = 0; run < page.getRunLengthsCount(); run++) {
+            int end = refreshCursor + page.getRunLengths(run);
+            if (page.getOwners(run) != RoutePages.UNCHANGED_OWNER) {
+                owners.setOwner(refreshCursor, end, page.getOwners(run));
+            }
+            refreshCursor = end;
+        }
+        hints.setOwner(start, refreshCursor, NO_SHARD);
+        if (refreshCursor == space.chunkCount()) {
+            delayNextRefresh(baseVersion == NO_VERSION ? 1 : Math.min(refreshPageCount, MAX_DELAYING_PAGE_COUNT));
+            baseVersion = refreshVersion;
+            refreshCursor = 0;
+        }
+        return true;
+    }
+
+    private int getPresumedOwner(int chunk) {
+        int hint = hints.getOwner(chunk);
+        return hint != NO_SHARD ? hint : owners.getOwner(chunk);
     }
 
     private int getChunk(long position) {
@@ -183,83 +211,87 @@ final class RouteTable {
     }
 
     private void adoptTopology(Topology next) {
-        // A cluster file may have a wrong chunk count, and a cluster may be created again with another.
-        if (next.getChunkCount() >> next.getSplitCount()
-                != knownTopology.getChunkCount() >> knownTopology.getSplitCount()) {
-            space = new ChunkSpace(next.getChunkCount());
-            pages.clear();
-        }
+        Topology former = knownTopology;
         knownTopology = next;
-        observeChunkCount(next.getChunkCount());
-    }
-
-    private Page getPage(int chunk) {
-        int index = chunk / PAGE_CHUNK_COUNT;
-        Page page = pages.get(index);
-        if (page == null) {
-            page = addPage(index * PAGE_CHUNK_COUNT);
-            setInitialOwners(page, page.chunks.getStart(), page.chunks.getEnd());
+        // A cluster file may have a wrong chunk count, and a cluster may be created again with another.
+        if (next.getChunkCount() >> next.getSplitCount() != former.getChunkCount() >> former.getSplitCount()) {
+            clearRoutes();
+            return;
         }
-        return page;
+        observeChunkCount(next.getChunkCount());
+        if (former.getVersion() == 0 && baseVersion == NO_VERSION) {
+            setInitialOwners(owners, refreshCursor, space.chunkCount());
+        }
     }
 
-    private Page addPage(int start) {
-        Page page = new Page(ChunkSpace.createRange(start, Math.min(space.chunkCount(), start + PAGE_CHUNK_COUNT)));
-        pages.put(start / PAGE_CHUNK_COUNT, page);
-        return page;
+    private void clearRoutes() {
+        space = new ChunkSpace(knownTopology.getChunkCount());
+        owners = new ChunkOwners(space.chunkCount());
+        hints = new ChunkOwners(space.chunkCount());
+        setInitialOwners(owners, 0, space.chunkCount());
+        baseVersion = NO_VERSION;
+        refreshCursor = 0;
     }
 
-    private void setInitialOwners(Page page, int start, int end) {
+    private void setInitialOwners(ChunkOwners target, int start, int end) {
         int factor = space.chunkCount() / Math.max(1, knownTopology.getChunkCount());
         for (ShardInfo shard : knownTopology.getShardsList()) {
             ChunkRange chunks = ChunkSpace.scaleRange(shard.getInitialChunks(), factor);
-            page.setOwner(Math.max(start, chunks.getStart()), Math.min(end, chunks.getEnd()), shard.getId());
+            target.setOwner(Math.max(start, chunks.getStart()), Math.min(end, chunks.getEnd()), shard.getId());
         }
     }
 
-    private void fetchPage(Page page, boolean urgent) {
+    private void requestRefresh(boolean isUrgent) {
         if (topology.getTopology().getVersion() == 0) {
             // The seed comes from a file, whose chunk count may be wrong.
             topology.requestRefresh();
         }
         long nowMs = env.scheduler().getNowMs();
-        boolean refetch = !urgent && page.mapVersion >= 0;
-        if (fetchCount >= MAX_CONCURRENT_FETCHES || nowMs < page.nextFetchMs || (refetch && nowMs < nextRefetchMs)) {
-            return;
+        if (!isFetching && nowMs >= nextUrgentRefreshMs && (isUrgent || nowMs >= nextRefreshMs)) {
+            fetchPage();
         }
-        if (refetch) {
-            nextRefetchMs = nowMs + REFETCH_INTERVAL_MS * sharingTableCount.getAsInt();
+    }
+
+    private void delayNextRefresh(int intervalCount) {
+        nextUrgentRefreshMs = env.scheduler().getNowMs() + URGENT_REFRESH_INTERVAL_MS * intervalCount;
+    }
+
+    private void fetchPage() {
+        followTopology();
+        isFetching = true;
+        if (baseVersion != NO_VERSION) {
+            nextRefreshMs = env.scheduler().getNowMs() + REFRESH_INTERVAL_MS * sharingTableCount.getAsInt();
         }
-        fetchCount++;
-        page.nextFetchMs = Long.MAX_VALUE;
-        int chunkCount = space.chunkCount();
-        AdminRequest request = AdminRequest.newBuilder()
-                .setRoutePage(RoutePageQuery.newBuilder().setChunks(page.chunks).setChunkCount(chunkCount))
-                .build();
-        admin.sendRequest(request, FETCH_TIMEOUT_MS, reply -> {
-            fetchCount--;
-            page.nextFetchMs = env.scheduler().getNowMs() + URGENT_FETCH_INTERVAL_MS;
-            if (reply.getRoutePage().getChunkCount() == chunkCount) {
-                installPage(page, reply.getRoutePage());
-                pageListener.accept(page.chunks, reply.getRoutePage());
-            } else {
-                observeChunkCount(reply.getRoutePage().getChunkCount());
+        RoutePageQuery query = createQuery();
+        admin.sendRequest(AdminRequest.newBuilder().setRoutePage(query).build(), FETCH_TIMEOUT_MS, reply -> {
+            isFetching = false;
+            RoutePage page = reply.getRoutePage();
+            boolean hasChanged = installPage(query, page);
+            if (hasChanged) {
+                pageListener.accept(query, page);
+            }
+            // Another table of the process may have advanced the refresh too.
+            boolean hasAdvanced =
+                    refreshCursor > 0 && refreshCursor != query.getChunks().getStart();
+            if (hasAdvanced || (hasChanged && page.getRunLengthsCount() == 0)) {
+                fetchPage();
+            } else if (!hasChanged) {
+                delayNextRefresh(1);
             }
         });
     }
 
-    private void installPage(Page page, RoutePage fetched) {
-        observeMapVersion(fetched.getMapVersion());
-        if (fetched.getMapVersion() < page.mapVersion) {
-            return;
+    private RoutePageQuery createQuery() {
+        int end = Math.min(space.chunkCount(), refreshCursor + RoutePages.MAX_CHUNK_COUNT);
+        RoutePageQuery.Builder query = RoutePageQuery.newBuilder()
+                .setChunks(ChunkSpace.createRange(refreshCursor, end))
+                .setChunkCount(space.chunkCount());
+        if (Topologies.getClusterVersion(knownTopology) >= VersionRange.VERSION_9) {
+            query.setIsOpenEnded(true);
+            if (baseVersion != NO_VERSION) {
+                query.setAfterMapVersion(baseVersion);
+            }
         }
-        env.tracer().hitProbe(ClientProbe.ROUTE_PAGE_INSTALLED);
-        page.mapVersion = fetched.getMapVersion();
-        int start = page.chunks.getStart();
-        for (int run = 0; run < fetched.getRunLengthsCount(); run++) {
-            int end = start + fetched.getRunLengths(run);
-            page.setOwner(start, end, fetched.getOwners(run));
-            start = end;
-        }
+        return query.build();
     }
 }

@@ -116,7 +116,7 @@ final class ShardQueries {
             attemptCount++;
             if (query.hasScanKeys()) {
                 if (Backoff.getDelayMs(attemptCount) > 0) {
-                    routes.onOwnerUnavailable(getScanPosition());
+                    routes.onOwnerUnavailable();
                 }
                 query.setShard(routes.getOwner(getScanPosition()));
             }

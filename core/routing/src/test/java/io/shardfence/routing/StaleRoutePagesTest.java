@@ -3,7 +3,6 @@ package io.shardfence.routing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.client.DataResult;
-import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.ChunkRange;
@@ -29,9 +28,7 @@ class StaleRoutePagesTest {
 
     @Test
     void readsOfManyPagesReachTheNewOwner() {
-        long failureCount = countFailedReads(512 * 4_096);
-
-        KnownBugs.expectFailure("limits-3", () -> assertThat(failureCount).isZero());
+        assertThat(countFailedReads(512 * 4_096)).isZero();
     }
 
     /** The client learns of {@code splitChunkCount} from its first route page, as after splits. */

@@ -2,6 +2,7 @@ package io.shardfence.coordinator.request;
 
 import io.shardfence.coordinator.state.OwnershipHistory;
 import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.RoutePages;
 import io.shardfence.protocol.UnknownFields;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.AuditQuery;
@@ -12,9 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks a request before it is queued, so that bad input is never forwarded or logged. */
 final class RequestValidator {
-    /** A page is built within one turn, so it must not delay a stop for long. */
-    private static final int MAX_ROUTE_PAGE_CHUNK_COUNT = 1 << 16;
-
     private static final Pattern INDEX_CURSOR = Pattern.compile("\\d{0,18}");
     private static final String CURSOR_SYNTAX = "the value of next in an earlier reply";
 
@@ -86,7 +84,7 @@ final class RequestValidator {
     private static void checkRoutePage(Problems problems, ChunkRange chunks) {
         problems.checkRange("the first chunk", chunks.getStart(), 0, Limits.MAX_CHUNK_COUNT - 1);
         problems.checkRange(
-                "the number of chunks", (long) chunks.getEnd() - chunks.getStart(), 1, MAX_ROUTE_PAGE_CHUNK_COUNT);
+                "the number of chunks", (long) chunks.getEnd() - chunks.getStart(), 1, RoutePages.MAX_CHUNK_COUNT);
     }
 
     private static void checkLimit(Problems problems, int limit) {

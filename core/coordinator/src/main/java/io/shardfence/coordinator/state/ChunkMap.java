@@ -28,6 +28,7 @@ public final class ChunkMap {
     private final List<OwnedChunks> shards = new ArrayList<>();
     private ChunkSpace space;
     private short[] owners;
+    private ChangeVersions changeVersions;
     private long version;
     private int layer;
 
@@ -73,6 +74,7 @@ public final class ChunkMap {
         this.version = version;
         space = new ChunkSpace(topology.getChunkCount());
         owners = new short[topology.getChunkCount()];
+        changeVersions = new ChangeVersions(owners.length, version);
         for (ShardInfo shard : topology.getShardsList()) {
             ChunkRange initial = shard.getInitialChunks();
             Arrays.fill(owners, initial.getStart(), initial.getEnd(), (short) shard.getId());
@@ -142,6 +144,16 @@ public final class ChunkMap {
         return getOwnedChunks(shard).lastReceivedChunk;
     }
 
+    /** Returns the first chunk after {@code start} that has another owner, or {@code end}. */
+    public int findRunEnd(int start, int end) {
+        return ChunkSpace.findRunEnd(owners, start, end);
+    }
+
+    /** Returns the first chunk from {@code start} on that may have changed its owner since {@code afterVersion}, or the chunk count. */
+    public int findNextChange(int start, long afterVersion) {
+        return changeVersions.findNextChange(start, afterVersion);
+    }
+
     public void forEachRun(int start, int end, RunVisitor visitor) {
         int runStart = start;
         for (int chunk = start + 1; chunk <= end; chunk++) {
@@ -193,6 +205,7 @@ public final class ChunkMap {
             children[2 * chunk + 1] = parents[chunk];
         }
         owners = children;
+        changeVersions = changeVersions.splitChunks();
         shards.forEach(OwnedChunks::splitChunks);
         layer++;
         int[] parentPages = dirtyPages.stream().toArray();
@@ -237,6 +250,7 @@ public final class ChunkMap {
                 }
                 owners[chunk] = (short) copy.getRecipient();
             }
+            changeVersions.recordChange(copy.getRangeStart(index), copy.getRangeEnd(index), version);
             long digest = space.digestRange(copy.getRangeStart(index), copy.getRangeEnd(index));
             getOwnedChunks(copy.getDonor()).digest -= digest;
             getOwnedChunks(copy.getRecipient()).digest += digest;
