@@ -18,6 +18,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** Empties a shard by giving runs of adjacent chunks, several at a time, to the lightest shards that the rules allow. */
 public final class DrainDriver extends JobDriver {
@@ -25,8 +26,11 @@ public final class DrainDriver extends JobDriver {
     /** The donor sends its oldest copies first, so these must alternate between recipients to keep several busy. */
     private static final int MAX_RUN_COUNT = 4;
 
-    /** A large cluster computes the target load less often. */
-    private static final int SUMMED_SHARDS_PER_MS = 64;
+    /**
+     * A run may put this share of the target load on a recipient that needs less. Otherwise a drain among many even shards would give
+     * each a single chunk, which costs a move and a run of the map for every chunk. The balancer begins only above 5%.
+     */
+    private static final int MIN_RUN_PERCENT = 4;
 
     private final ShardLoads loads;
     private final KeptCopies keptCopies;
@@ -35,11 +39,14 @@ public final class DrainDriver extends JobDriver {
     /** Where the next run begins. It wraps, so chunks whose moves were aborted get another turn. */
     private int cursor;
 
-    private long targetLoad;
-    private long targetLoadExpiryMs = Long.MIN_VALUE;
+    /** The job takes no further slot while it has this many. */
+    int maxSlotCount = Integer.MAX_VALUE;
 
-    /** The chunks of the drained shard from {@code start} to {@code end} (exclusive) are to go to {@code recipient}. */
-    private record Run(int recipient, int start, int end) {}
+    /**
+     * The chunks of the drained shard from {@code start} to {@code end} (exclusive) are to go to {@code recipient}. The run ends early
+     * once that has {@code maxLoad}, because other drains may fill it meanwhile.
+     */
+    private record Run(int recipient, int start, int end, long maxLoad) {}
 
     DrainDriver(
             String id,
@@ -47,11 +54,12 @@ public final class DrainDriver extends JobDriver {
             Proposer proposer,
             MoveOpener opener,
             ShardLoads loads,
-            KeptCopies keptCopies) {
+            KeptCopies keptCopies,
+            DrainRecipients.Shared shared) {
         super(id, context, proposer, opener);
         this.loads = loads;
         this.keptCopies = keptCopies;
-        recipients = new DrainRecipients(context, opener, loads);
+        recipients = new DrainRecipients(context, opener, loads, shared);
     }
 
     /** Returns the active shards that may receive {@code chunk}. A rule that allows none of them does not block a drain. */
@@ -74,12 +82,11 @@ public final class DrainDriver extends JobDriver {
             proposeCommit(List.of());
             return;
         }
-        keptCopies.resumeCopies(id, () -> canOpenMove(job));
-        // A stop waits for this turn, so it ends before a second ranking of all shards is used.
-        long maxRankingCount = recipients.getRankingCount() + 1;
-        while (canOpenMove(job) && opener.canAddCopy(shard)) {
-            if (runs.isEmpty() && recipients.getRankingCount() <= maxRankingCount) {
-                planRuns(shard);
+        BooleanSupplier hasSlot = () -> opener.getSlotCount(id) < maxSlotCount && canOpenMove(job);
+        keptCopies.resumeCopies(id, hasSlot);
+        while (hasSlot.getAsBoolean() && opener.canAddCopy(shard)) {
+            if (runs.size() < MAX_RUN_COUNT && recipients.canChooseInThisTurn()) {
+                planRun(shard);
             }
             if (runs.isEmpty()) {
                 return;
@@ -117,41 +124,33 @@ public final class DrainDriver extends JobDriver {
         return List.of(job.getShard());
     }
 
-    /** Returns the mean load of the active shards once the drain has finished. */
-    private long getTargetLoad(int drainedShard) {
-        IntList active = context.state().membership.getActiveShards();
-        if (context.getNowMs() >= targetLoadExpiryMs) {
-            targetLoadExpiryMs = context.getNowMs() + active.size() / SUMMED_SHARDS_PER_MS;
-            targetLoad = (loads.getOwnedLoad(drainedShard)
-                            + active.intStream().mapToLong(loads::getLoad).sum())
-                    / active.size();
-        }
-        return targetLoad;
-    }
-
-    /** Plans consecutive runs for different recipients. A run ends early where its recipient reaches the target load. */
-    private void planRuns(int shard) {
-        ChunkMap map = context.state().map;
-        long chunkLoad = loads.getOwnedLoad(shard) / map.getChunkCount(shard);
+    /**
+     * Plans the next run, for a recipient that has none. Its first move opens next, so that other drains see the recipient's load. A
+     * run ends early where its recipient reaches the target load.
+     */
+    private void planRun(int shard) {
         int start = findFreeChunk(shard, cursor);
-        start = start >= 0 ? start : findFreeChunk(shard, 0);
-        while (start >= 0 && runs.size() < MAX_RUN_COUNT) {
-            long byteCount = context.reports().getSizeBound(shard, start);
-            int recipient = recipients.chooseRecipient(
-                    start, shard, candidate -> runs.stream().anyMatch(run -> run.recipient() == candidate));
-            long length = recipient < 0 ? 0 : (getTargetLoad(shard) - loads.getMaxLoad(recipient)) / chunkLoad;
-            if (length <= 0 && !runs.isEmpty()) {
-                return;
-            }
-            int maxLength = MAX_MOVES_PER_RUN * opener.getMaxChunksPerMove(byteCount);
-            cursor = Math.min(
-                    context.state().placementRules.findNextBoundary(start),
-                    start + (int) Math.max(1, Math.min(maxLength, length)));
-            if (recipient < 0) {
-                return;
-            }
-            runs.add(new Run(recipient, start, cursor));
-            start = findFreeChunk(shard, cursor);
+        // Planned runs have free chunks too.
+        start = start < 0 && runs.isEmpty() ? findFreeChunk(shard, 0) : start;
+        if (start < 0) {
+            return;
+        }
+        int recipient = recipients.chooseRecipient(
+                start, shard, candidate -> runs.stream().anyMatch(run -> run.recipient() == candidate));
+        long chunkLoad = loads.getOwnedLoad(shard) / context.state().map.getChunkCount(shard);
+        long targetLoad = recipients.getTargetLoad(shard);
+        long minRunLoad = targetLoad * MIN_RUN_PERCENT / 100;
+        long load = recipient < 0 ? targetLoad : loads.getMaxLoad(recipient);
+        if (targetLoad - load < chunkLoad && !runs.isEmpty()) {
+            return;
+        }
+        int moveLength = opener.getMaxChunksPerMove(context.reports().getSizeBound(shard, start));
+        long minLength = minRunLoad / chunkLoad;
+        minLength = minLength > moveLength ? minLength - minLength % moveLength : Math.max(1, minLength);
+        long length = Math.min(MAX_MOVES_PER_RUN * moveLength, Math.max(minLength, (targetLoad - load) / chunkLoad));
+        cursor = Math.min(context.state().placementRules.findNextBoundary(start), start + (int) length);
+        if (recipient >= 0) {
+            runs.addFirst(new Run(recipient, start, cursor, Math.max(load, targetLoad) + minRunLoad + chunkLoad));
         }
     }
 
@@ -159,6 +158,7 @@ public final class DrainDriver extends JobDriver {
         int chunk = findFreeChunk(shard, run.start());
         if (chunk >= 0
                 && chunk < run.end()
+                && loads.getMaxLoad(run.recipient()) < run.maxLoad()
                 && recipients.canReceive(run.recipient(), context.reports().getSizeBound(shard, chunk))
                 && isAllowedRecipient(chunk, shard, run.recipient())) {
             int maxEnd = Math.min(run.end(), context.state().placementRules.findNextBoundary(chunk));
@@ -167,7 +167,9 @@ public final class DrainDriver extends JobDriver {
                     loads.getDiskSpace().getShardFreeBytes(run.recipient(), DiskSpace.HARD_LIMIT),
                     next -> next < maxEnd);
             opener.openMove(chunk, end, run.recipient(), id);
-            runs.add(new Run(run.recipient(), end, run.end()));
+            if (end < run.end()) {
+                runs.add(new Run(run.recipient(), end, run.end(), run.maxLoad()));
+            }
         }
     }
 

@@ -10,7 +10,11 @@ import io.shardfence.coordinator.move.KeptCopies;
 import io.shardfence.coordinator.move.MoveOpener;
 import io.shardfence.coordinator.move.ShardLoads;
 import io.shardfence.coordinator.state.ActiveJob;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.function.ToIntFunction;
 import java.util.Map;
 
 /** The drivers of the jobs that are active or still have moves. */
@@ -23,6 +27,7 @@ public final class JobDrivers {
     private final DirectiveSender directives;
     private final KeptCopies keptCopies;
     private final Map<String, JobDriver> drivers = new LinkedHashMap<>();
+    private final DrainRecipients.Shared drainRankings = new DrainRecipients.Shared();
     private final ThrottleLedger ledger;
     private final JobBackoffs backoffs;
     private long lastTickMs;
@@ -57,11 +62,13 @@ public final class JobDrivers {
                 job,
                 id -> isReshard
                         ? new ReshardDriver(id, context, proposer, opener, cutover, directives)
-                        : new DrainDriver(id, context, proposer, opener, loads, keptCopies));
+                        : new DrainDriver(id, context, proposer, opener, loads, keptCopies, drainRankings));
     }
 
-    /** Older jobs get slots first, except those whose moves have just stalled. */
+    /** Older jobs get slots first, except those whose moves have just stalled. All drains have the age of the oldest. */
     public void advanceJobs() {
+        drainRankings.beginTurn();
+        List<ActiveJob> drains = new ArrayList<>();
         for (ActiveJob job : context.state().jobs.getActive()) {
             JobDriver driver = getDriver(job);
             if (driver.throttle.getBytesPerSecond() != job.getDescription().getBytesPerSecond()) {
@@ -70,8 +77,39 @@ public final class JobDrivers {
             publishLatencyBudget(job, driver);
             // An inherited catch-up keeps its slot.
             driver.yieldsSlots = backoffs.yieldsSlots(job.getId()) && context.isLeadershipWitnessed();
-            advanceJob(job, driver);
+            if (job.isDrain() && !driver.yieldsSlots && context.state().canOpenMoves(job.getId())) {
+                drains.add(job);
+            }
         }
+        for (ActiveJob job : context.state().jobs.getActive()) {
+            if (!drains.isEmpty() && job.equals(drains.get(0))) {
+                advanceDrains(drains);
+            } else if (!job.isDrain() || getDriver(job).yieldsSlots) {
+                advanceJob(job, getDriver(job));
+            }
+        }
+    }
+
+    /**
+     * A drain has one donor, which sends a few copies at a time, so drains share their slots evenly. What one cannot use goes to
+     * those that have the fewest.
+     */
+    private void advanceDrains(List<ActiveJob> drains) {
+        ToIntFunction<ActiveJob> getSlotCount = job -> opener.getSlotCount(job.getId());
+        int totalCount = opener.getFreeSlotCount() + drains.stream().mapToInt(getSlotCount).sum();
+        List<ActiveJob> sorted = new ArrayList<>(drains);
+        sorted.sort(Comparator.comparingInt(getSlotCount));
+        sorted.forEach(job -> advanceDrain(job, Math.max(1, (totalCount + drains.size() - 1) / drains.size())));
+        sorted.stream()
+                .filter(job -> opener.getFreeSlotCount() > 0 && drains.size() > 1)
+                .forEach(job -> advanceDrain(job, Integer.MAX_VALUE));
+    }
+
+    private void advanceDrain(ActiveJob job, int maxSlotCount) {
+        DrainDriver driver = (DrainDriver) getDriver(job);
+        driver.maxSlotCount = maxSlotCount;
+        advanceJob(job, driver);
+        driver.maxSlotCount = Integer.MAX_VALUE;
     }
 
     /** Must run after the other jobs and the balancer have taken their slots. */
