@@ -15,9 +15,10 @@ import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.function.IntPredicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Fills the slots that jobs leave free with moves that even out load. See journal/decisions/balancer.md. */
@@ -52,6 +53,11 @@ public final class Balancer {
     private final KeptCopies keptCopies;
     private final ChunkRepair repair;
     private final TimeSlice slice;
+    private final RuleCursor ruleCursor = new RuleCursor();
+
+    /** The last rule under which the previous search opened a move. The next search has it too, whatever its batch. */
+    private PlacementRules.@Nullable Rule busyRule;
+
     private long nextSearchMs = Long.MIN_VALUE;
     private final Int2IntLinkedOpenHashMap lastChunkByRecipient = new Int2IntLinkedOpenHashMap();
     /** A recipient alternates between donors when their servers' queues fill, so each pair has a run of its own. */
@@ -93,17 +99,34 @@ public final class Balancer {
         boolean hasOpened = searchMoves(minFreeCount, startUs);
         long excessMs = (context.env().scheduler().getNowUs() - startUs) / 1_000 - MAX_UNPAUSED_SEARCH_MS;
         nextSearchMs = context.getNowMs() + Math.max(0, excessMs) * (hasOpened ? PAUSE_FACTOR : FRUITLESS_PAUSE_FACTOR);
-        boolean isIdle = opener.getSlotCount("") == 0 && !context.state().copies.hasBalancerCopy();
+        boolean isIdle = !isBalancing() && ruleCursor.isAtStart();
         nextSearchMs += context.state().getTopology().getShardsCount()
                 / (isIdle ? IDLE_SHARDS_SEARCHED_PER_MS : SHARDS_SEARCHED_PER_MS);
     }
 
-    /** Returns whether a move would reduce the imbalance if no hold, window, growth or silent shard prevented it. */
-    public boolean hasUsefulMove() {
-        return createRounds(0, shard -> true, shard -> true).anyMatch(round -> {
-            int recipient = round.findRecipient();
-            return recipient >= 0 && round.findChunk(recipient, -1, donor -> -1) >= 0;
-        });
+    /** Finds out whether a move would reduce the imbalance if no hold, window, growth or silent shard prevented it. */
+    public final class UsefulMoveSearch {
+        private final RuleCursor cursor = new RuleCursor();
+        private boolean hasUsefulMove;
+
+        /** Searches under the next batch of rules, and returns whether the result is known. */
+        public boolean runStep() {
+            Tolerance tolerance = createTolerance(0);
+            hasUsefulMove = listSearchedRules(cursor, tolerance).stream().anyMatch(rule -> {
+                BalanceRound round = createRound(rule, tolerance, shard -> true, shard -> true);
+                int recipient = round.findRecipient();
+                return recipient >= 0 && round.findChunk(recipient, -1, donor -> -1) >= 0;
+            });
+            return hasUsefulMove || cursor.isAtStart();
+        }
+
+        public boolean hasUsefulMove() {
+            return hasUsefulMove;
+        }
+    }
+
+    public UsefulMoveSearch createUsefulMoveSearch() {
+        return new UsefulMoveSearch();
     }
 
     /** Estimates the load that each shard has yet to give away, beyond its open moves and whatever the rules say. */
@@ -127,12 +150,22 @@ public final class Balancer {
             }
         }
         QueueLimit limit = new QueueLimit();
-        List<BalanceRound> rounds = createRounds(
-                        loads.getRecentGrowthBytes(),
+        Tolerance tolerance = createTolerance(loads.getRecentGrowthBytes());
+        List<PlacementRules.@Nullable Rule> rules = listSearchedRules(ruleCursor, tolerance);
+        if (busyRule != null
+                && !rules.contains(busyRule)
+                && busyRule.equals(context.state().placementRules.findRule(busyRule.start()))) {
+            rules.add(1, busyRule);
+        }
+        busyRule = null;
+        List<BalanceRound> rounds = rules.stream()
+                .map(rule -> createRound(
+                        rule,
+                        tolerance,
                         shard -> isUsable(shard) && limit.admitLoad(queued.getSentLoad(shard)),
                         shard -> isUsable(shard)
                                 && !opener.getRecipientHealth().isUnfitRecipient(shard)
-                                && limit.admitLoad(queued.getReceivedLoad(shard)))
+                                && limit.admitLoad(queued.getReceivedLoad(shard))))
                 .toList();
         slice.restart(context.env().scheduler().getNowUs() - startUs);
         int initialFreeCount = opener.getFreeSlotCount();
@@ -174,6 +207,8 @@ public final class Balancer {
                 lastChunkByPair.removeFirstInt();
             }
             long chunkBytes = opener.openMove(chunk, end, recipient, "");
+            PlacementRules.Rule rule = context.state().placementRules.findRule(chunk);
+            busyRule = rule == null ? busyRule : rule;
             queued.addCopy(donor, recipient, chunkBytes + ShardLoads.CHUNK_COST_BYTES);
             byteCount += chunkBytes;
             moveCount++;
@@ -181,27 +216,44 @@ public final class Balancer {
         return moveCount;
     }
 
-    /** One round for the chunks that no rule governs, over all shards, and one for each rule, over its shards. */
-    private Stream<BalanceRound> createRounds(long noiseBytes, IntPredicate canDonate, IntPredicate canReceive) {
-        boolean isBalancing =
-                opener.getSlotCount("") > 0 || context.state().copies.hasBalancerCopy();
-        Tolerance tolerance = new Tolerance(
-                isBalancing || loads.hasUnevenServer() ? Tolerance.STOP_PERCENT : Tolerance.START_PERCENT, noiseBytes);
-        Stream<BalanceRound> ruled = context.state().placementRules.getRules().stream()
-                .filter(rule -> rule.shards().size() > 1)
-                .map(rule -> createRound(rule, listLoadSharingShards(rule), tolerance, canDonate, canReceive));
-        return Stream.concat(
-                Stream.of(createRound(
-                        null, context.state().membership.getLoadSharingShards(), tolerance, canDonate, canReceive)),
-                ruled);
+    private boolean isBalancing() {
+        return opener.getSlotCount("") > 0 || context.state().copies.hasBalancerCopy();
     }
 
+    private Tolerance createTolerance(long noiseBytes) {
+        return new Tolerance(
+                isBalancing() || loads.hasUnevenServer() ? Tolerance.STOP_PERCENT : Tolerance.START_PERCENT,
+                noiseBytes);
+    }
+
+    /** Returns null, which stands for the chunks that no rule governs, and then the next rules of {@code cursor}. */
+    private List<PlacementRules.@Nullable Rule> listSearchedRules(RuleCursor cursor, Tolerance tolerance) {
+        List<PlacementRules.@Nullable Rule> rules = new ArrayList<>();
+        rules.add(null);
+        if (context.state().placementRules.getRules().isEmpty() || areAllShardsEven(tolerance)) {
+            cursor.restart();
+        } else {
+            rules.addAll(cursor.takeBatch(context.state().placementRules));
+        }
+        return rules;
+    }
+
+    /** Returns whether no two shards differ enough for a move, so that no set of them needs a search. */
+    private boolean areAllShardsEven(Tolerance tolerance) {
+        LongSummaryStatistics range = context.state()
+                .membership
+                .getLoadSharingShards()
+                .intStream()
+                .mapToLong(loads::getLoad)
+                .summaryStatistics();
+        long difference = range.getMax() - range.getMin();
+        return difference < 2 * ShardLoads.CHUNK_COST_BYTES || difference <= tolerance.getMinDifference(range.getMin());
+    }
+
+    /** Returns the round for the chunks of {@code rule}, over its shards, or for those of no rule, over all shards. */
     private BalanceRound createRound(
-            PlacementRules.@Nullable Rule rule,
-            IntList shards,
-            Tolerance tolerance,
-            IntPredicate canDonate,
-            IntPredicate canReceive) {
+            PlacementRules.@Nullable Rule rule, Tolerance tolerance, IntPredicate canDonate, IntPredicate canReceive) {
+        IntList shards = rule == null ? context.state().membership.getLoadSharingShards() : listLoadSharingShards(rule);
         return new BalanceRound(
                 context, loads, new ChunkPicker(context, opener, rule), shards, tolerance, canDonate, canReceive);
     }

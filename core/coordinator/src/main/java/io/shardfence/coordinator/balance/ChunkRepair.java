@@ -19,6 +19,7 @@ import io.shardfence.protocol.wire.ShardStatus;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -91,13 +92,18 @@ public final class ChunkRepair {
                                     ? " and sheds chunks"
                                     : " and sheds no chunk; that needs a free slot, no hold, and a shard on other servers with room"));
         }
-        findViolations()
-                .forEach((rule, donors) -> work.add("rule " + rule.id() + " has chunks on shard " + donors.getInt(0)
-                        + ", which it does not allow"
-                        + (findRecipient(donors.getInt(0), getActiveShards(rule), 0, DiskSpace.BALANCE_LIMIT) < 0
-                                ? "; none of its shards has room and reports"
-                                : "")));
+        findViolations().entrySet().stream()
+                .limit(MAX_DESCRIPTION_COUNT)
+                .forEach(entry -> work.add(
+                        describeViolation(entry.getKey(), entry.getValue().getInt(0))));
         return work.subList(0, Math.min(work.size(), MAX_DESCRIPTION_COUNT));
+    }
+
+    private String describeViolation(PlacementRules.Rule rule, int donor) {
+        return "rule " + rule.id() + " has chunks on shard " + donor + ", which it does not allow"
+                + (findRecipient(donor, getActiveShards(rule), 0, DiskSpace.BALANCE_LIMIT) < 0
+                        ? "; none of its shards has room and reports"
+                        : "");
     }
 
     /** Names a server above {@link DiskSpace#SHED_LIMIT} that gives no chunk away although moves may begin. */
@@ -251,7 +257,7 @@ public final class ChunkRepair {
                     .toList();
             violatorsByRule.clear();
             rules.stream()
-                    .filter(rule -> !getActiveShards(rule).isEmpty())
+                    .filter(rule -> rule.shards().stream().anyMatch(this::isActive))
                     .forEach(rule -> violatorsByRule.put(rule, listOwnersOutside(rule)));
         }
         violatorsByRule.forEach((rule, donors) -> donors.removeIf(
@@ -272,10 +278,15 @@ public final class ChunkRepair {
         return context.state().getOwner(copy.getStartChunk()) == copy.getRecipient();
     }
 
+    /** Rules are disjoint, so all of them together take one pass over the map, however many shards they name. */
     private IntList listOwnersOutside(PlacementRules.Rule rule) {
-        IntList shards = new IntArrayList(context.state().membership.getActiveShards());
-        shards.removeAll(new IntLinkedOpenHashSet(rule.shards()));
-        return shards;
+        IntSet owners = new IntRBTreeSet();
+        context.state().map.forEachRun(rule.start(), rule.end(), (start, end, owner) -> {
+            if (!rule.shards().contains(owner) && isActive(owner)) {
+                owners.add(owner);
+            }
+        });
+        return new IntArrayList(owners);
     }
 
     private List<Integer> getActiveShards(PlacementRules.Rule rule) {

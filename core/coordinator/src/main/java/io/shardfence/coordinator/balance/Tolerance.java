@@ -10,8 +10,13 @@ record Tolerance(int percent, long noiseBytes) {
 
     static final int STOP_PERCENT = 1;
 
+    /** Returns the least difference that any two shards may keep, in any set of shards whose loads are at least {@code minLoad}. */
+    long getMinDifference(long minLoad) {
+        return minLoad * percent / 100;
+    }
+
     long getMaxDifference(long meanLoad, int donorChunkCount, int recipientChunkCount) {
         boolean isConfirmed = 4L * donorChunkCount > 5L * recipientChunkCount;
-        return meanLoad * percent / 100 + (isConfirmed ? 0 : noiseBytes);
+        return getMinDifference(meanLoad) + (isConfirmed ? 0 : noiseBytes);
     }
 }

@@ -15,16 +15,14 @@ import io.shardfence.protocol.wire.NodeRole;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Decides from the latest reports whether a job fits on the disks. The leader logs the answer with the command. */
 public record CapacityCheck(LeaderContext context, ShardLoads loads) {
@@ -177,21 +175,22 @@ public record CapacityCheck(LeaderContext context, ShardLoads loads) {
                 context.reports().getReport(shard).getByteCount(),
                 state.membership.getActiveShards(),
                 "");
-        Map<Set<Integer>, List<PlacementRules.Rule>> rulesByRecipients = new LinkedHashMap<>();
-        Set<Integer> allRecipients = new TreeSet<>();
+        Map<RoaringBitmap, List<PlacementRules.Rule>> rulesByRecipients = new LinkedHashMap<>();
+        RoaringBitmap allRecipients = new RoaringBitmap();
         for (PlacementRules.Rule rule : state.placementRules.getRules()) {
             if (state.map.getChunkCount(shard, rule.start(), rule.end()) > 0) {
-                Set<Integer> recipients = new TreeSet<>(DrainDriver.getAllowedRecipients(state, rule.start(), shard));
+                RoaringBitmap recipients = new RoaringBitmap();
+                DrainDriver.getAllowedRecipients(state, rule.start(), shard).forEach(recipients::add);
                 rulesByRecipients
                         .computeIfAbsent(recipients, unused -> new ArrayList<>())
                         .add(rule);
-                allRecipients.addAll(recipients);
+                allRecipients.or(recipients);
             }
         }
         rulesByRecipients.putIfAbsent(allRecipients, List.of());
-        for (Set<Integer> recipients : rulesByRecipients.keySet()) {
+        for (RoaringBitmap recipients : rulesByRecipients.keySet()) {
             List<PlacementRules.Rule> rules = rulesByRecipients.entrySet().stream()
-                    .filter(entry -> recipients.containsAll(entry.getKey()))
+                    .filter(entry -> recipients.contains(entry.getKey()))
                     .flatMap(entry -> entry.getValue().stream())
                     .toList();
             if (refusal.isEmpty() && !rules.isEmpty()) {
@@ -212,7 +211,7 @@ public record CapacityCheck(LeaderContext context, ShardLoads loads) {
 
     /** Fills one recipient after another. Each replica of the drained shard frees as much as a recipient's receives. */
     private Optional<String> checkDrainedPart(
-            DiskSpace space, int shard, long rowBytes, Collection<Integer> recipients, String qualifier) {
+            DiskSpace space, int shard, long rowBytes, Iterable<Integer> recipients, String qualifier) {
         Map<Integer, List<FreeSpace>> volumesByServer = new LinkedHashMap<>();
         listFreeSpace(space)
                 .forEach(volume -> volume.servers.forEach(server -> volumesByServer

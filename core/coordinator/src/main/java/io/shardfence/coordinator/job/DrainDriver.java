@@ -14,7 +14,6 @@ import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.coordinator.state.PlacementRules;
 import io.shardfence.protocol.wire.JobProgress;
 import io.shardfence.protocol.wire.ShardStatus;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.List;

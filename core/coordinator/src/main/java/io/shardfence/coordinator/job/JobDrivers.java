@@ -14,8 +14,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.function.ToIntFunction;
 import java.util.Map;
+import java.util.function.ToIntFunction;
 
 /** The drivers of the jobs that are active or still have moves. */
 public final class JobDrivers {
@@ -96,7 +96,8 @@ public final class JobDrivers {
      */
     private void advanceDrains(List<ActiveJob> drains) {
         ToIntFunction<ActiveJob> getSlotCount = job -> opener.getSlotCount(job.getId());
-        int totalCount = opener.getFreeSlotCount() + drains.stream().mapToInt(getSlotCount).sum();
+        int totalCount = opener.getFreeSlotCount()
+                + drains.stream().mapToInt(getSlotCount).sum();
         List<ActiveJob> sorted = new ArrayList<>(drains);
         sorted.sort(Comparator.comparingInt(getSlotCount));
         sorted.forEach(job -> advanceDrain(job, Math.max(1, (totalCount + drains.size() - 1) / drains.size())));

@@ -30,20 +30,20 @@ public record BalancerQueries(
         ReplicaProgress replicaProgress,
         ReplicaRepair replicaRepair) {
     /** Adds the moves in flight, the pending work and the forecast to {@code status}. Returns whether work remains to begin. */
-    boolean describeBalancer(StatusReply.Builder status) {
+    boolean describeBalancer(StatusReply.Builder status, boolean hasUsefulMove) {
         status.setMovesInFlight(opener.getMovesInFlight())
                 .addAllPendingReplicaWork(replicaRepair.describePendingWork())
                 .addAllPendingChunkWork(chunkRepair.describePendingWork())
                 .addAllPendingChunkWork(ChunkSplitter.describePendingWork(context, balancer.isWindowOpen()));
         replicaProgress.describeProgress(status);
-        return describeMoves(status) || status.getPendingReplicaWorkCount() + status.getPendingChunkWorkCount() > 0;
+        return describeMoves(status, hasUsefulMove)
+                || status.getPendingReplicaWorkCount() + status.getPendingChunkWorkCount() > 0;
     }
 
-    private boolean describeMoves(StatusReply.Builder status) {
+    private boolean describeMoves(StatusReply.Builder status, boolean hasUsefulMove) {
         List<TrackedCopy> copies = moves.getAll().stream()
                 .filter(tracked -> tracked.job == null && !tracked.copy.isCommitted())
                 .toList();
-        boolean hasUsefulMove = balancer.hasUsefulMove();
         if (copies.isEmpty() && !hasUsefulMove) {
             return false;
         }

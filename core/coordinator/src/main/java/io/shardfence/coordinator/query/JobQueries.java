@@ -25,6 +25,7 @@ import io.shardfence.protocol.wire.PlanReply;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Describes jobs with their live progress, and estimates what a job would move. */
 public record JobQueries(
@@ -106,10 +107,10 @@ public record JobQueries(
 
     private PlanReply.Builder describeDrain(int shard) {
         ClusterState state = context.state();
-        Set<Integer> recipients = new TreeSet<>();
+        RoaringBitmap recipients = new RoaringBitmap();
         int chunk = state.map.findNextChunk(shard, 0);
         while (chunk >= 0) {
-            recipients.addAll(DrainDriver.getAllowedRecipients(state, chunk, shard));
+            DrainDriver.getAllowedRecipients(state, chunk, shard).forEach(recipients::add);
             chunk = state.map.findNextChunk(shard, state.placementRules.findNextBoundary(chunk));
         }
         recipients.remove(shard);

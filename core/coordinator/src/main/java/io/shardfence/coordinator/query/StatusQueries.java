@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.query;
 
+import io.shardfence.coordinator.balance.Balancer;
 import io.shardfence.coordinator.context.DailySchedule;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.context.QueryTask;
@@ -102,6 +103,7 @@ public record StatusQueries(
                             () -> status.addAllPlacementWarnings(new PlacementWarnings(context).describeWarnings()),
                             () -> status.setScrub(new ScrubQueries(context).describeScrub()))
                     .iterator();
+            Balancer.UsefulMoveSearch search = balancerQueries.balancer().createUsefulMoveSearch();
             return () -> {
                 while (parts.hasNext()) {
                     parts.next().run();
@@ -109,7 +111,10 @@ public record StatusQueries(
                         return null;
                     }
                 }
-                return AdminReply.newBuilder().setStatus(status.mergeFrom(describeStatus(shards)));
+                return search.runStep()
+                        ? AdminReply.newBuilder()
+                                .setStatus(status.mergeFrom(describeStatus(shards, search.hasUsefulMove())))
+                        : null;
             };
         });
     }
@@ -129,7 +134,7 @@ public record StatusQueries(
                 () -> () -> AdminReply.newBuilder().setShards(describeShards(groups, zones, summaries)));
     }
 
-    private StatusReply describeStatus(List<GroupCondition> shards) {
+    private StatusReply describeStatus(List<GroupCondition> shards, boolean hasUsefulMove) {
         ClusterState state = context.state();
         Topology topology = state.getTopology();
         int servingCount = (int) shards.stream()
@@ -152,7 +157,7 @@ public record StatusQueries(
                 .filter(Hold.Builder::hasReleaseAfterMs)
                 .forEach(this::addReleaseTime);
         BackupScheduler.describeSchedule(state).ifPresent(status::setBackupSchedule);
-        boolean hasPendingWork = balancerQueries.describeBalancer(status);
+        boolean hasPendingWork = balancerQueries.describeBalancer(status, hasUsefulMove);
         boolean isSettled = !state.isRolledBack() && moves.getAll().isEmpty() && !hasPendingWork;
         boolean balanced = isSettled
                 && unavailableCount == 0

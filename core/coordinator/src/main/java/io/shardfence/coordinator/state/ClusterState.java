@@ -164,11 +164,21 @@ public final class ClusterState implements CoordinatorView {
 
     public void saveCheckpoint() {
         map.saveDirtyPages();
+        // A parser merges concatenated messages.
         context.store.put(
-                StoreKeys.CHECKPOINT.createKey(), createCheckpoint().build().toByteArray());
+                StoreKeys.CHECKPOINT.createKey(),
+                createCheckpointWithoutRules()
+                        .build()
+                        .toByteString()
+                        .concat(placementRules.encodeAsCheckpoint())
+                        .toByteArray());
     }
 
     CoordinatorCheckpoint.Builder createCheckpoint() {
+        return createCheckpointWithoutRules().addAllRules(placementRules.describeRules());
+    }
+
+    private CoordinatorCheckpoint.Builder createCheckpointWithoutRules() {
         CoordinatorCheckpoint.Builder checkpoint = CoordinatorCheckpoint.newBuilder()
                 .setFormatVersion(FORMAT_VERSION)
                 .setMapLayer(map.getLayer())
@@ -182,7 +192,6 @@ public final class ClusterState implements CoordinatorView {
                 .setRestore(restores.getRecord())
                 .setCommandCount(commands.getCount())
                 .setSettings(settings)
-                .addAllRules(placementRules.describeRules())
                 .addAllTimeline(timeline.getEvents());
         if (!leaderTimers.equals(DriverState.getDefaultInstance())) {
             checkpoint.setLeaderTimers(leaderTimers);

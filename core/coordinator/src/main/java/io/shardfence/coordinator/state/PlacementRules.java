@@ -1,5 +1,7 @@
 package io.shardfence.coordinator.state;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.wire.ChunkRange;
@@ -8,6 +10,7 @@ import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.PlacementRule;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,7 +25,15 @@ public final class PlacementRules {
     private ChunkSpace space;
 
     /** Keeps the chunks from {@code start} (inclusive) to {@code end} (exclusive) on {@code shards}. */
-    public record Rule(String id, int start, int end, List<Integer> shards) {}
+    public record Rule(String id, int start, int end, List<Integer> shards) {
+        public Rule {
+            shards = shards instanceof ShardSet ? shards : ShardSet.copyOf(shards);
+        }
+
+        private ShardSet getShardSet() {
+            return (ShardSet) shards;
+        }
+    }
 
     PlacementRules(ChunkSpace space, CoordinatorCheckpoint checkpoint) {
         this.space = space;
@@ -31,12 +42,17 @@ public final class PlacementRules {
                     rule.getId(),
                     space.getChunk(rule.getStart()),
                     space.getChunk(rule.getEnd()) + 1,
-                    rule.getShardsList()));
+                    shareSet(rule.getShardsList())));
         }
     }
 
     public Collection<Rule> getRules() {
         return Collections.unmodifiableCollection(rulesByStart.values());
+    }
+
+    /** Returns the rules that begin at or after {@code chunk}. */
+    public Collection<Rule> getRulesFrom(int chunk) {
+        return Collections.unmodifiableCollection(rulesByStart.tailMap(chunk).values());
     }
 
     public @Nullable Rule findRule(int chunk) {
@@ -59,19 +75,36 @@ public final class PlacementRules {
     /** Describes the rules that restrict where a drain of {@code shard} puts chunks, each without that shard. */
     public List<PlacementRule> describeDrainRules(ChunkMap map, int shard) {
         return describeRules(rulesByStart.values().stream()
-                .map(rule -> omitShard(rule, shard))
-                .filter(rule -> !rule.shards().isEmpty()
-                        && map.ownsAnyChunk(shard, ChunkSpace.createRange(rule.start(), rule.end()))));
+                .filter(rule -> map.ownsAnyChunk(shard, ChunkSpace.createRange(rule.start(), rule.end())))
+                .map(rule -> replaceShards(rule, rule.getShardSet().omitShard(shard)))
+                .filter(rule -> !rule.shards().isEmpty()));
+    }
+
+    /** Returns an encoded checkpoint that has only the rules. Their shards are encoded once, and not for every checkpoint. */
+    ByteString encodeAsCheckpoint() {
+        UnknownFieldSet.Field.Builder field = UnknownFieldSet.Field.newBuilder();
+        rulesByStart
+                .values()
+                .forEach(rule -> field.addLengthDelimited(describeRange(rule)
+                        .build()
+                        .toByteString()
+                        .concat(rule.getShardSet().encodeAsRule())));
+        return UnknownFieldSet.newBuilder()
+                .addField(CoordinatorCheckpoint.RULES_FIELD_NUMBER, field.build())
+                .build()
+                .toByteString();
     }
 
     private List<PlacementRule> describeRules(Stream<Rule> rules) {
-        return rules.map(rule -> PlacementRule.newBuilder()
-                        .setId(rule.id())
-                        .setStart(space.getFirstPosition(rule.start()))
-                        .setEnd(space.getLastPosition(rule.end() - 1))
-                        .addAllShards(rule.shards())
-                        .build())
+        return rules.map(rule -> describeRange(rule).addAllShards(rule.shards()).build())
                 .toList();
+    }
+
+    private PlacementRule.Builder describeRange(Rule rule) {
+        return PlacementRule.newBuilder()
+                .setId(rule.id())
+                .setStart(space.getFirstPosition(rule.start()))
+                .setEnd(space.getLastPosition(rule.end() - 1));
     }
 
     /** Returns whether a rule extends beyond both ends of {@code chunks}. */
@@ -86,7 +119,7 @@ public final class PlacementRules {
             putRule(new Rule(older.id(), older.start(), Math.min(older.end(), chunks.getStart()), older.shards()));
             putRule(new Rule(older.id(), Math.max(older.start(), chunks.getEnd()), older.end(), older.shards()));
         }
-        putRule(new Rule(id, chunks.getStart(), chunks.getEnd(), shards));
+        putRule(new Rule(id, chunks.getStart(), chunks.getEnd(), shareSet(shards)));
     }
 
     Outcome removeRule(String id) {
@@ -101,15 +134,24 @@ public final class PlacementRules {
     }
 
     void removeShard(int retired) {
-        removeAll().forEach(rule -> putRule(omitShard(rule, retired)));
+        Map<ShardSet, ShardSet> remainders = new LinkedHashMap<>();
+        for (Rule rule : removeAll()) {
+            putRule(replaceShards(rule, remainders.computeIfAbsent(rule.getShardSet(), set -> set.omitShard(retired))));
+        }
     }
 
-    private static Rule omitShard(Rule rule, int omitted) {
-        return new Rule(
-                rule.id(),
-                rule.start(),
-                rule.end(),
-                rule.shards().stream().filter(shard -> shard != omitted).toList());
+    /** Rules with equal shards share one set, and so its memory and its encoding. */
+    private ShardSet shareSet(List<Integer> shards) {
+        ShardSet set = ShardSet.copyOf(shards);
+        return rulesByStart.values().stream()
+                .map(Rule::getShardSet)
+                .filter(set::equals)
+                .findFirst()
+                .orElse(set);
+    }
+
+    private static Rule replaceShards(Rule rule, ShardSet shards) {
+        return new Rule(rule.id(), rule.start(), rule.end(), shards);
     }
 
     private List<Rule> removeAll() {

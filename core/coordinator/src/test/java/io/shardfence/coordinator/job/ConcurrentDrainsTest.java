@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.coordinator.fixture.CoordinatorCluster;
 import io.shardfence.coordinator.state.CoordinatorView;
-import io.shardfence.protocol.wire.CopyRecord;
 import io.shardfence.fakes.Commands;
+import io.shardfence.protocol.wire.CopyRecord;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
