@@ -12,6 +12,6 @@ One in the second list ends its verification, as the child of a restore did befo
 Each node derives the lists from its own history when it adopts a child, and takes longer ones from its peers. Logging them would have changed two entries, needed cluster version 9, and left a cluster at 8 without the fix.
 They are optional keys of `identity.properties` and optional fields of the handshake, which 0.7.0 ignores.
 
-**Tests.** `AncestorHistoryTest` and `HistoriesTest`. `CoordinatorLossRun` no longer empties such a server.
+**Tests.** `AncestorHistoryTest` and `HistoriesTest`. `CoordinatorLossRun` no longer empties such a server, and seed 52,000,268 passes.
 
 **Cost.** Up to 520 bytes in a hello. Recoveries that only nodes of 0.7.0 saw are missing from the lists.

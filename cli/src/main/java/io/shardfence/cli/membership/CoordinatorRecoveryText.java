@@ -4,6 +4,7 @@ import io.shardfence.cli.support.HoldText;
 import io.shardfence.cli.support.Text;
 import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.wire.RecoverCoordinatorsReply;
+import java.util.List;
 import java.util.function.UnaryOperator;
 
 /** Describes the result of {@code recover --coordinators} for a terminal. */
@@ -18,6 +19,13 @@ final class CoordinatorRecoveryText {
         return "Recovered the coordinators as history " + reply.getHistoryId() + " at map version "
                 + reply.getMapVersion() + ": " + Text.formatCount(reply.getMovesCompleted(), "move") + " completed, "
                 + reply.getMovesAborted() + " aborted."
+                + describeRanges(
+                        "Several shards owned these ranges. The latest owner keeps them, and the others save their rows as"
+                                + " `moved-FIRST-LAST-*` in their servers' saved-rows/",
+                        reply.getDisputedRangesList())
+                + describeRanges(
+                        "No shard owned these ranges. `status` names those that HAVE LOST rows",
+                        reply.getUnownedRangesList())
                 + (reply.getRestoreUnfinished() ? "\nWarning: " + Restores.UNFINISHED_REASON : "")
                 + (reply.getUsersCount() == 0
                         ? ""
@@ -28,5 +36,9 @@ final class CoordinatorRecoveryText {
                         : "")
                 + "\nEarlier holds, jobs and placement rules have ended, and settings may be outdated. Check them, and then"
                 + " release the stop:\n  " + commandFormatter.apply(HoldText.formatReleaseArguments(reply.getStopId()));
+    }
+
+    private static String describeRanges(String heading, List<String> ranges) {
+        return ranges.isEmpty() ? "" : "\n" + heading + ":\n  " + String.join("\n  ", ranges);
     }
 }

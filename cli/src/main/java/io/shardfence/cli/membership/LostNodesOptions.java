@@ -46,13 +46,18 @@ final class LostNodesOptions {
     @Option(names = "--dry-run", description = "With --lost-nodes: only name each group, and what it may lose.")
     private boolean isDryRun;
 
-    @Option(names = "--accept-data-loss", description = "With --lost-nodes: confirm the losses that the dry run names.")
+    @Option(
+            names = "--accept-data-loss",
+            description =
+                    "With --lost-nodes: confirm the losses that the dry run names. With --coordinators: confirm those that its refusal names.")
     private boolean acceptsDataLoss;
 
     /** Returns whether the command is {@code recover --lost-nodes}. */
-    boolean checkSelection() {
-        if (names == null && (isDryRun || acceptsDataLoss)) {
-            throw new IllegalArgumentException("--dry-run and --accept-data-loss need --lost-nodes");
+    boolean checkSelection(boolean recoversCoordinators) {
+        if (names == null && isDryRun) {
+            throw new IllegalArgumentException("--dry-run needs --lost-nodes");
+        } else if (names == null && acceptsDataLoss && !recoversCoordinators) {
+            throw new IllegalArgumentException("--accept-data-loss needs --lost-nodes or --coordinators");
         } else if (names != null && isDryRun == acceptsDataLoss) {
             throw new IllegalArgumentException(
                     "--lost-nodes needs exactly one of --dry-run and --accept-data-loss; begin with --dry-run");
@@ -62,6 +67,10 @@ final class LostNodesOptions {
 
     boolean isDryRun() {
         return isDryRun;
+    }
+
+    boolean acceptsDataLoss() {
+        return acceptsDataLoss;
     }
 
     String joinNames() {
@@ -85,12 +94,18 @@ final class LostNodesOptions {
         reply.getGroupsList().forEach(group -> groups.put(group.getGroup(), group));
         do {
             reply = client.recoverLostNodes(node, lostNames, false);
-            reply.getGroupsList().forEach(group -> groups.putIfAbsent(group.getGroup(), group));
+            reply.getGroupsList()
+                    .forEach(group -> groups.merge(group.getGroup(), group, LostNodesOptions::selectWorseLoss));
         } while (!reply.getFinished() && System.nanoTime() - deadlineNs < 0);
         if (reply.getFinished() && !reply.hasProblem()) {
             listRecordedRisks(client, lostNames).forEach(group -> groups.putIfAbsent(group.getGroup(), group));
         }
         return reply.toBuilder().clearGroups().addAllGroups(groups.values()).build();
+    }
+
+    /** The dry run cannot assess the log of a parked server. */
+    private static LostGroup selectWorseLoss(LostGroup earlier, LostGroup later) {
+        return later.getDataLossValue() > earlier.getDataLossValue() ? later : earlier;
     }
 
     /** A group that has gone on shows no loss any more, so a repeated command takes the risks of earlier ones from the audit log. */

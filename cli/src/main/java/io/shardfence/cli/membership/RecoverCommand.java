@@ -49,7 +49,7 @@ public final class RecoverCommand extends ChangeCommand {
 
     @Override
     protected int runCommand(AdminClient admin) {
-        if (lostNodes.checkSelection()) {
+        if (lostNodes.checkSelection(coordinators)) {
             return recoverLostNodes(admin);
         }
         if (resumeHistory) {
@@ -61,7 +61,7 @@ public final class RecoverCommand extends ChangeCommand {
             if (trustDisks || nodeName != null) {
                 throw new IllegalArgumentException("--coordinators takes neither --trust-disks nor --node");
             }
-            RecoverCoordinatorsReply reply = admin.recoverCoordinators();
+            RecoverCoordinatorsReply reply = admin.recoverCoordinators(lostNodes.acceptsDataLoss());
             printResult(reply, () -> CoordinatorRecoveryText.describeRecovery(reply, this::formatCommand));
             return ExitCodes.OK;
         }

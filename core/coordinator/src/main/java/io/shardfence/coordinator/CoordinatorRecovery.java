@@ -15,6 +15,7 @@ import io.shardfence.protocol.wire.ClusterHistory;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.RecoverCoordinatorsRequest;
 import io.shardfence.protocol.wire.RecoveryMessage;
+import io.shardfence.protocol.wire.SurvivingReplica;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -58,7 +59,7 @@ final class CoordinatorRecovery {
         if (current != null && replica != null) {
             Leader leader = replica.getLeader();
             return current.pollRequest(
-                    request.getCaller(),
+                    request,
                     leader == null ? List.of() : leader.listUnconfirmedShards(),
                     leader != null && leader.awaitsServerTopologies());
         }
@@ -84,6 +85,13 @@ final class CoordinatorRecovery {
         } else if (message.hasFoundGroup() && bootstrap.findRecoveryBlocker().isEmpty()) {
             foundGroup.run();
         }
+    }
+
+    /** Adds to the answer to a survey of {@code recover --lost-nodes}. */
+    void describeState(SurvivingReplica.Builder replica) {
+        LocalReplica current = local.get();
+        ClusterState state = current == null ? null : current.getState();
+        replica.setLacksHistory(history.getId() == 0).setMapVersion(state == null ? 0 : state.getMapVersion());
     }
 
     /** Must precede the node's use of {@code state}'s topology, whose history id would lack its parent. */

@@ -175,8 +175,13 @@ public record RecoveryAdvice(IntFunction<String> nodeNames, IntPredicate isKnown
                             ? ""
                             : " (a commit witness is missing too: " + joinNames(waiting.getMissingCommitWitnessesList())
                                     + ")");
-            return !waiting.getTrustResumes() || !unanswering.isEmpty()
-                    ? remedy
+            if (!unanswering.isEmpty()) {
+                return remedy;
+            }
+            return !waiting.getTrustResumes()
+                    ? remedy + "; if their disks are lost for good, begin with "
+                            + formatLostNodesCommand(
+                                    stopped.stream().map(nodeNames::apply).toList())
                     : remedy + "; if that is impossible, " + TRUST_COMMAND + " goes on, "
                             + (empty.isEmpty()
                                     ? "and loses data if a remaining disk is old"

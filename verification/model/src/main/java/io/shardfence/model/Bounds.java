@@ -115,6 +115,7 @@ enum Bounds {
     INTACT_LOG(ROLLBACK, "losesEntries = false"),
     LOST_ENTRIES(ROLLBACK, "losesEntries = true"),
     RECOVERED_COORDINATORS(Specification.COORDINATOR_RECOVERY, "maxFailovers = 1"),
+    LAGGING_SURVIVORS(Specification.RECOVERED_OWNER, "maxMoves = 3"),
     LOST_COMMIT(Specification.INHERITED_RECEIPTS, "maxRollbacks = 2"),
     TRUSTED_DISKS(Specification.CORRECTION, "splitsChunks = false"),
     CORRECTED_SPLIT(Specification.CORRECTION, "splitsChunks = true"),

@@ -74,6 +74,7 @@ enum Goal {
     CORRECTION_DROPS_RECEIPT(Bounds.CORRECTED_SPLIT, "CorrectionDropsReceipt"),
     OLD_DISK_IS_CORRECTED(Bounds.SOLE_REPLICA, "OldDiskIsCorrected"),
     CHECK_APPLIES_COMMIT(Bounds.SOLE_REPLICA, "CheckAppliesCommit"),
+    CHUNK_IS_DISPUTED(Bounds.LAGGING_SURVIVORS, "ChunkIsDisputed"),
     RECOVERY_COMPLETES_MOVE(Bounds.RECOVERED_COORDINATORS, "RecoveryCompletesMove"),
     RECOVERY_ABORTS_PREPARED_MOVE(Bounds.RECOVERED_COORDINATORS, "RecoveryAbortsPreparedMove"),
     MOVE_FOLLOWS_ROLLBACK(Bounds.WITNESSED_ROLLBACK, "MoveFollowsRollback"),

@@ -397,6 +397,12 @@ public enum Race implements KnownRace {
             Bounds.RECOVERED_COORDINATORS,
             "RecoveredMapIsExact",
             "A recovery reads a shard that still accepts the old coordinators."),
+    FIRST_CLAIM_WINS(
+            Bounds.LAGGING_SURVIVORS, "LatestOwnerKeepsChunk", "A recovery ignores the map versions of the claims."),
+    COMPLETED_MOVE_DATES_SHARD(
+            Bounds.LAGGING_SURVIVORS,
+            "LatestOwnerKeepsChunk",
+            "A completed move's version counts for all chunks of its recipient."),
     FENCE_DROPS_COPIES(
             Bounds.RECOVERED_COORDINATORS, "RecoveredMapIsExact", "A recovery's fence ends the shard's copies."),
     RECOVERY_ABORTS_ALL_MOVES(

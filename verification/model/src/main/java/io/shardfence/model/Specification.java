@@ -30,6 +30,7 @@ enum Specification {
     WITNESSES("witnesses.pml", "WITNESSES 3"),
     INHERITED_RECEIPTS("inherited_receipts.pml", "LEADERSHIPS 4"),
     COORDINATOR_RECOVERY("coordinator_recovery.pml", "SHARDS 2"),
+    RECOVERED_OWNER("recovered_owner.pml", "SHARDS 3"),
     TOPOLOGIES("topologies.pml", "MAX_VERSION 6"),
     VERIFICATION("verification.pml", "NODES 5"),
     ADMISSION("admission.pml", "COORDINATORS 3"),

@@ -98,10 +98,23 @@ final class LostNodesScript {
 
     /** Reads every key, which must succeed unless its range has lost rows, and returns how many are older than their last acknowledged write. */
     int countLostWrites() {
+        return countLostWritesAfter(0);
+    }
+
+    /** Returns the value of the latest write, which may be pending. */
+    long getLastValue() {
+        return lastValue;
+    }
+
+    /** As {@link #countLostWrites}, for the keys whose last acknowledged value is above {@code value}. */
+    int countLostWritesAfter(long value) {
         SimulatedClient reader = cluster.startClient();
         int lostCount = 0;
         for (int key = 0; key < KEY_COUNT; key++) {
             long acknowledgedValue = acknowledgedValues[key];
+            if (acknowledgedValue <= value) {
+                continue;
+            }
             DataResult result = readKey(reader, createKey(key));
             lostCount +=
                     result.value().isEmpty() || Long.parseLong(result.value().toStringUtf8()) < acknowledgedValue

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.Message;
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeDisk;
-import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.wire.AddShardsCommand;
 import io.shardfence.protocol.wire.AdminReply;
@@ -29,7 +28,7 @@ class RecoveryOutageTest extends OutageScenario {
     private final List<Message> replies = new ArrayList<>();
 
     @Test
-    void undisputedChunksServeIfTheSurvivorOfOneShardHasMissedAMove() {
+    void latestOwnerKeepsAChunkIfTheSurvivorOfOneShardHasMissedAMove() {
         startCluster(ClusterShape.createStopped(6, 2, 16, 2, 4));
         SimulatedNode laggingSurvivor = listReplicas(0).get(2);
         SimulatedNode currentSurvivor = listReplicas(1).get(2);
@@ -37,20 +36,26 @@ class RecoveryOutageTest extends OutageScenario {
         List<SimulatedNode> rebootedNodes = List.of(cluster.getNode(3), laggingSurvivor);
         NodeFaults.powerOff(rebootedNodes);
         reshardRange("0%..6.25%");
+        // Only the recipient has these values, and the survivor of shard 0 lacks no other write.
+        IntStream.range(0, KEY_COUNT)
+                .filter(key -> Positions.hashKey(LostNodesScript.createKey(key)) >>> 60 == 0)
+                .forEach(key -> script.writeKey(key, TIMEOUT_MS));
+        cluster.getScheduler().runFor(1_000);
         List<SimulatedNode> lostNodes = loseAllExcept(List.of(cluster.getNode(3), laggingSurvivor, currentSurvivor));
         script.restartNodes(rebootedNodes);
 
         recoverLostNodes(lostNodes);
-        recoverCoordinators();
+        assertThat(countReadableRows())
+                .as("no shard serves by the outdated map")
+                .isZero();
+        AdminReply reply = recoverCoordinators();
         recoverLostNodes(lostNodes);
 
-        long rowCount = countReadableRows();
-        // The move took the first of 16 chunks, whose positions begin with four zero bits.
-        long undisputedRowCount = IntStream.range(0, KEY_COUNT)
-                .filter(key -> Positions.hashKey(LostNodesScript.createKey(key)) >>> 60 != 0)
-                .count();
-        KnownBugs.expectFailure(
-                "recovery-4", () -> assertThat(rowCount).as("%s", replies).isGreaterThanOrEqualTo(undisputedRowCount));
+        assertThat(reply.getRecoverCoordinators().getDisputedRangesList())
+                .as("%s", replies)
+                .containsExactly("0000000000000000..0fffffffffffffff");
+        assertThat(script.countLostWrites()).isZero();
+        assertThat(script.countOwnedChunks()).isEqualTo(16);
     }
 
     @Test
@@ -66,13 +71,6 @@ class RecoveryOutageTest extends OutageScenario {
         recoverCoordinators();
         recoverLostNodes(lostNodes);
 
-        long rowCount = countReadableRows();
-        KnownBugs.expectFailure(
-                "recovery-3", () -> assertThat(rowCount).as("%s", replies).isEqualTo(KEY_COUNT));
-        startOnEmptyDisks(coordinators);
-        recoverLostNodes(lostNodes);
-        recoverCoordinators();
-        recoverLostNodes(lostNodes);
         assertThat(countReadableRows()).as("%s", replies).isEqualTo(KEY_COUNT);
     }
 
@@ -84,18 +82,14 @@ class RecoveryOutageTest extends OutageScenario {
         List<SimulatedNode> lostNodes = loseAllExcept(survivors);
         script.restartNodes(survivors);
         assertThat(survivors).allMatch(SimulatedNode::isParked);
+        assertThat(script.requireRefusal(lostNodes).getReason()).contains("--resume-history");
+        assertThat(script.requireRefusal(getNodes(1, 2, 4, 5, 6)).getReason()).contains("server-6 still runs");
 
         for (int round = 0; round < 2; round++) {
             replies.add(runCommand(Commands.createHistoryResume("resume-" + round)));
             recoverLostNodes(lostNodes);
         }
 
-        long rowCount = countReadableRows();
-        KnownBugs.expectFailure(
-                "recovery-12", () -> assertThat(rowCount).as("%s", replies).isEqualTo(KEY_COUNT));
-        recoverLostNodes(getNodes(1, 2));
-        requireOk(Commands.createHistoryResume("resume"));
-        recoverLostNodes(lostNodes);
         assertThat(countReadableRows()).as("%s", replies).isEqualTo(KEY_COUNT);
     }
 

@@ -211,7 +211,10 @@ class StatusTruthTest {
         crashNodes(4, 5, 6);
         startNodes(4);
 
-        assertRemedies(remedy -> assertThat(remedy).isEqualTo("start server-5 and server-6"));
+        assertRemedies(
+                remedy -> assertThat(remedy)
+                        .isEqualTo(
+                                "start server-5 and server-6; if their disks are lost for good, begin with `shardfence recover --lost-nodes server-5,server-6 --dry-run`"));
     }
 
     @Test

@@ -288,9 +288,15 @@ public final class AdminClient implements AutoCloseable {
 
     /** Rebuilds empty or rolled-back coordinators from the shards, and waits for the end. After a retryable failure, call it again. */
     public RecoverCoordinatorsReply recoverCoordinators() {
+        return recoverCoordinators(false);
+    }
+
+    /** With {@code acceptsDataLoss}, it also gives one owner to the chunks on which the shards contradict each other. */
+    public RecoverCoordinatorsReply recoverCoordinators(boolean acceptsDataLoss) {
         return runQuery(AdminRequest.newBuilder()
-                        .setRecoverCoordinators(
-                                RecoverCoordinatorsRequest.newBuilder().setCaller(getUserName())))
+                        .setRecoverCoordinators(RecoverCoordinatorsRequest.newBuilder()
+                                .setCaller(getUserName())
+                                .setAcceptDataLoss(acceptsDataLoss)))
                 .getRecoverCoordinators();
     }
 

@@ -28,12 +28,17 @@ final class MapRebuilder {
     /** 128 KiB for each log entry, so that the map does not delay the coordinators' heartbeats. */
     private static final int PART_CHUNK_COUNT = 64 * ChunkMap.PAGE_CHUNK_COUNT;
 
+    /** The operator may have put a shard's current disk back since, so a later request reads the shards again. */
+    private static final long MAX_REFUSAL_AGE_MS = 5_000;
+
     private final Environment env;
     private final Topology topology;
     private final Predicate<RecoveryStep.Builder> proposeStep;
     private final RequestPacer pacer = new RequestPacer();
     private final Map<Integer, ShardInventory> inventories = new TreeMap<>();
     private @Nullable Progress<RecoveredMap> map;
+    private long assemblyTimeMs;
+    private boolean acceptsDataLoss;
     private int nextChunk;
     private boolean hasProposedFinish;
     private boolean outdated;
@@ -65,6 +70,17 @@ final class MapRebuilder {
         }
     }
 
+    /** As {@link #advance}, for an operator's request. */
+    Progress<RecoveredMap> pollRequest(boolean requestAcceptsDataLoss) {
+        if (map instanceof Progress.Refused
+                && (requestAcceptsDataLoss != acceptsDataLoss
+                        || env.scheduler().getNowMs() - assemblyTimeMs > MAX_REFUSAL_AGE_MS)) {
+            map = null;
+        }
+        acceptsDataLoss = requestAcceptsDataLoss;
+        return advance();
+    }
+
     /** The result is never {@link Progress.Done}, because only the applied state shows the end. */
     Progress<RecoveredMap> advance() {
         if (outdated) {
@@ -83,7 +99,8 @@ final class MapRebuilder {
                         "waiting for the shards " + Progress.formatList(missingShards)
                                 + " to log the new history. If that lasts, start their servers; `status` shows what they wait for");
             }
-            map = RecoveredMap.assemble(topology, inventories);
+            map = RecoveredMap.assemble(topology, inventories, acceptsDataLoss);
+            assemblyTimeMs = env.scheduler().getNowMs();
             inventories.clear();
         }
         if (map instanceof Progress.Done<RecoveredMap> done) {

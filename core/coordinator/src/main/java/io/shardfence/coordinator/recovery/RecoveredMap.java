@@ -4,7 +4,8 @@ import com.google.protobuf.ByteString;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.Restores;
-import io.shardfence.protocol.wire.ChunkRange;
+import io.shardfence.protocol.Topologies;
+import io.shardfence.protocol.env.VersionRange;
 import io.shardfence.protocol.wire.CopyDirective;
 import io.shardfence.protocol.wire.CopyRecord;
 import io.shardfence.protocol.wire.CopyState;
@@ -13,10 +14,8 @@ import io.shardfence.protocol.wire.FinishRecovery;
 import io.shardfence.protocol.wire.InventoryCopy;
 import io.shardfence.protocol.wire.RestoreRecord;
 import io.shardfence.protocol.wire.RestoreState;
-import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.ShardInventory;
 import io.shardfence.protocol.wire.Topology;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -39,49 +38,34 @@ record RecoveredMap(ByteString owners, FinishRecovery finish) {
     private record MoveKey(long moveId, int donor, int recipient) {}
 
     /** {@code inventories} has every shard that is not forming, none with more chunks than {@code topology}. */
-    static Progress<RecoveredMap> assemble(Topology topology, Map<Integer, ShardInventory> inventories) {
-        List<RoaringBitmap> claims = topology.getShardsList().stream()
-                .map(shard -> readClaim(
-                        topology, shard, inventories.getOrDefault(shard.getId(), ShardInventory.getDefaultInstance())))
-                .toList();
+    static Progress<RecoveredMap> assemble(
+            Topology topology, Map<Integer, ShardInventory> inventories, boolean acceptsDataLoss) {
         FinishRecovery.Builder finish = FinishRecovery.newBuilder();
         inventories.values().forEach(inventory -> mergeCounters(finish, inventory));
         decideMoves(topology.getChunkCount(), inventories, finish);
-        for (CopyRecord move : finish.getCommittedMovesList()) {
-            RoaringBitmap chunks = toBitmap(move.getBoundsList(), 1);
-            claims.get(move.getDonor()).andNot(chunks);
-            claims.get(move.getRecipient()).or(chunks);
-        }
-        RoaringBitmap unowned = RoaringBitmap.bitmapOfRange(0, topology.getChunkCount());
-        RoaringBitmap disputed = new RoaringBitmap();
-        ByteBuffer owners = ByteBuffer.allocate(topology.getChunkCount() * Short.BYTES);
-        for (int shard = 0; shard < claims.size(); shard++) {
-            short owner = (short) shard;
-            disputed.or(RoaringBitmap.andNot(claims.get(shard), unowned));
-            unowned.andNot(claims.get(shard));
-            claims.get(shard).forEach((int chunk) -> owners.putShort(chunk * Short.BYTES, owner));
-        }
-        if (!unowned.isEmpty() || !disputed.isEmpty()) {
-            ChunkSpace space = new ChunkSpace(topology.getChunkCount());
+        ChunkClaims claims = new ChunkClaims(topology, inventories, finish.getCommittedMovesList());
+        ChunkSpace space = new ChunkSpace(topology.getChunkCount());
+        List<String> unowned = listRanges(space, claims.getUnownedChunks());
+        List<String> disputed = listRanges(space, claims.getDisputedChunks());
+        // Only from this version does every shard compare its chunks with the map, and so correct itself.
+        boolean canSettle = Topologies.getClusterVersion(topology) >= VersionRange.VERSION_9;
+        if (!(unowned.isEmpty() && disputed.isEmpty())
+                && !(canSettle && (acceptsDataLoss || claims.isLossAccepted()))) {
             return new Progress.Refused<>("the shards contradict each other: "
-                    + (unowned.isEmpty() ? "" : "no shard owns the positions " + describeRanges(space, unowned) + "; ")
+                    + (unowned.isEmpty() ? "" : "no shard owns the positions " + Progress.formatList(unowned) + "; ")
                     + (disputed.isEmpty()
                             ? ""
-                            : "several shards own the positions " + describeRanges(space, disputed) + "; ")
-                    + "save each shard's rows with `salvage`, and import them into a new cluster");
+                            : "several shards own the positions " + Progress.formatList(disputed) + "; ")
+                    + (canSettle
+                            ? "check that every server runs on its latest disk. Then `shardfence recover --coordinators"
+                                    + " --accept-data-loss` gives each range one owner; the others save their rows of it in files,"
+                                    + " with any writes that they have acknowledged"
+                            : "save each shard's rows with `salvage`, and import them into a new cluster"));
         }
+        finish.addAllUnownedRanges(unowned).addAllDisputedRanges(disputed);
         // A shard learns a map version only from a commit, so it may have missed the gap of every earlier recovery.
         finish.setMapVersion(finish.getMapVersion() + RecoveredTopology.VERSION_GAP * topology.getHistoryNumber());
-        return new Progress.Done<>(new RecoveredMap(ByteString.copyFrom(owners), finish.build()));
-    }
-
-    /** A shard without a directive takes its initial chunks with the first one. One that has missed a split has fewer, larger chunks. */
-    private static RoaringBitmap readClaim(Topology topology, ShardInfo shard, ShardInventory inventory) {
-        int chunkCount = inventory.getFence().getChunkCount();
-        ChunkRange initial = shard.getInitialChunks();
-        return chunkCount == 0
-                ? toBitmap(List.of(initial.getStart(), initial.getEnd()), 1)
-                : toBitmap(inventory.getOwnedBoundsList(), topology.getChunkCount() / chunkCount);
+        return new Progress.Done<>(new RecoveredMap(claims.getOwners(), finish.build()));
     }
 
     private static void mergeCounters(FinishRecovery.Builder finish, ShardInventory inventory) {
@@ -148,15 +132,7 @@ record RecoveredMap(ByteString owners, FinishRecovery finish) {
         return record;
     }
 
-    private static RoaringBitmap toBitmap(List<Integer> bounds, int factor) {
-        RoaringBitmap chunks = new RoaringBitmap();
-        for (int index = 0; index < bounds.size(); index += 2) {
-            chunks.add((long) bounds.get(index) * factor, (long) bounds.get(index + 1) * factor);
-        }
-        return chunks;
-    }
-
-    private static String describeRanges(ChunkSpace space, RoaringBitmap chunks) {
+    private static List<String> listRanges(ChunkSpace space, RoaringBitmap chunks) {
         List<String> ranges = new ArrayList<>();
         for (long start = chunks.nextValue(0); start >= 0 && ranges.size() < MAX_LISTED_RANGE_COUNT; ) {
             int end = (int) chunks.nextAbsentValue((int) start);
@@ -164,6 +140,6 @@ record RecoveredMap(ByteString owners, FinishRecovery finish) {
                     + Positions.formatHex(space.getLastPosition(end - 1)));
             start = chunks.nextValue(end);
         }
-        return Progress.formatList(ranges);
+        return ranges;
     }
 }

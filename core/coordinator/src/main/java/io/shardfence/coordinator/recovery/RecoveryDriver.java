@@ -13,6 +13,7 @@ import io.shardfence.protocol.wire.ClusterSpec;
 import io.shardfence.protocol.wire.CoordinatorAction;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.RecoverCoordinatorsReply;
+import io.shardfence.protocol.wire.RecoverCoordinatorsRequest;
 import io.shardfence.protocol.wire.RecoveryMessage;
 import io.shardfence.protocol.wire.RecoveryStep;
 import io.shardfence.protocol.wire.Topology;
@@ -62,19 +63,20 @@ public final class RecoveryDriver {
      * Advances the recovery for an operator's request, and returns its result, a refusal, or a retryable error that says what it waits for.
      * {@code unconfirmedShards} have not accepted a directive of this leadership, and with {@code awaitsServers} a heartbeat may yet show a rollback.
      */
-    public AdminReply.Builder pollRequest(String caller, List<Integer> unconfirmedShards, boolean awaitsServers) {
+    public AdminReply.Builder pollRequest(
+            RecoverCoordinatorsRequest request, List<Integer> unconfirmedShards, boolean awaitsServers) {
         ClusterState state = appliedState.get();
         if (state != null && !state.isRolledBack()) {
             return describeResult(state, unconfirmedShards, awaitsServers);
         }
         MapRebuilder current = findRebuilder();
         if (current != null && !current.isOutdated()) {
-            return describeProgress(current.advance());
+            return describeProgress(current.pollRequest(request.getAcceptDataLoss()));
         }
         if (proposedHistoryId != 0 && (current == null || current.getHistoryId() != proposedHistoryId)) {
             return createWaitReply("logging the new history");
         }
-        return describeProgress(advanceSurvey(state, caller));
+        return describeProgress(advanceSurvey(state, request.getCaller()));
     }
 
     public void onTick() {

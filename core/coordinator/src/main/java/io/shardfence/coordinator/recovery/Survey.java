@@ -3,6 +3,7 @@ package io.shardfence.coordinator.recovery;
 import io.shardfence.coordinator.state.Membership;
 import io.shardfence.protocol.Histories;
 import io.shardfence.protocol.Recoveries;
+import io.shardfence.protocol.RecoveryAdvice;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.Envelope;
@@ -33,8 +34,8 @@ final class Survey {
     private static final long MAX_ANSWER_AGE_MS = 3_000;
 
     private static final String SILENT_SERVER_REMEDY =
-            ". A running server is silent if it was started with other addresses of the coordinators, or with the marker"
-                    + " `volume-snapshot` in its data directory; see docs/operating/coordinator-recovery.md";
+            ". A running server is silent if it was started with other addresses of the coordinators, or with the marker of a volume"
+                    + " snapshot. If no volume was restored, stop such a server, delete `volume-snapshot` from its data directory, and start it";
 
     private final Environment env;
     private final Consumer<List<NodeInfo>> addressListener;
@@ -119,7 +120,8 @@ final class Survey {
                 .toList();
         if (!leaderlessShards.isEmpty()) {
             return new Progress.Waiting<>("waiting for a leader of the shards " + Progress.formatList(leaderlessShards)
-                    + "; nothing was changed yet. Start their servers; `recover` shows what they wait for"
+                    + "; nothing was changed yet. Start their servers; `recover` shows what they wait for. If servers are lost"
+                    + " for good, begin with " + RecoveryAdvice.formatLostNodesCommand(List.of("NAME,..."))
                     + (silentServers.isEmpty()
                             ? ""
                             : ". No answer from " + Progress.formatList(silentServers) + SILENT_SERVER_REMEDY));

@@ -17,7 +17,8 @@ record MarkerVerdicts(
         Environment env,
         NodeHistory history,
         Supplier<@Nullable LocalReplica> local,
-        BooleanSupplier awaitsLoggedRestore) {
+        BooleanSupplier awaitsLoggedRestore,
+        BooleanSupplier hasResumeCommand) {
 
     void onReport(int node, MarkerReport report) {
         LocalReplica replica = local.get();
@@ -65,6 +66,12 @@ record MarkerVerdicts(
         }
         long windowId = report.getMarker().getWindowId();
         boolean isRestored = VolumeRestores.isRestoredFrom(history.getHistory(), report.getMarker());
+        if (isStateCurrent && windowId > state.volumes.getWindowId() && hasResumeCommand.getAsBoolean()) {
+            // The coordinators have gone on from a survivor that lacks this window, so no logged resumption can name
+            // it.
+            sendToNode(peer, node, MarkerVerdict.newBuilder().setVerdictId(report.getVerdictId()));
+            return;
+        }
         if (!history.isVerified() && !isRestored && windowId != state.volumes.getResumedWindowId()) {
             return;
         }
@@ -75,6 +82,10 @@ record MarkerVerdicts(
                 .setVerdictId(report.getVerdictId())
                 .setOutdated(!hasMissedWindow && !isLeftOver && state.volumes.isOutdated(node, windowId))
                 .setOpen(hasMissedWindow || (state.volumes.isOpen() && state.volumes.getWindowId() == windowId));
+        sendToNode(peer, node, verdict);
+    }
+
+    private void sendToNode(int peer, int node, MarkerVerdict.Builder verdict) {
         MarkerKeeper.sendMessage(
                 env, peer, VolumeMessage.newBuilder().setVerdict(verdict).setForwardedServer(peer == node ? 0 : node));
     }

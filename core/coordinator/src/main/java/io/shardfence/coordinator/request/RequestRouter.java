@@ -11,6 +11,7 @@ import io.shardfence.protocol.Histories;
 import io.shardfence.protocol.NodeHistory;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.Queries;
+import io.shardfence.protocol.RecoveryAdvice;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.Scheduler;
@@ -53,6 +54,9 @@ public final class RequestRouter {
 
     private static final long MAX_UNAPPLIED_BYTES = 64 << 20;
     private static final int MAX_NAMED_WAITING_GROUP_COUNT = 3;
+
+    private static final String RESUME_REMEDY = ". If most coordinators are lost for good, go on with "
+            + RecoveryAdvice.formatLostNodesCommand(List.of("NAME,..."));
 
     private final Environment env;
     private final NodeHistory history;
@@ -336,17 +340,18 @@ public final class RequestRouter {
         env.tracer().hitProbe(CoordinatorProbe.REQUEST_TIMED_OUT);
         Leader leader = local.get().getLeader();
         Outcome blocked = leader == null || call.recoveryWait != null ? call.recoveryWait : leader.abandonCall(call);
-        call.reply(createRefusal(call.request, blocked != null ? blocked : Outcomes.createRetryable(explainTimeout())));
+        call.reply(createRefusal(
+                call.request, blocked != null ? blocked : Outcomes.createRetryable(explainTimeout(call.request))));
     }
 
     /** Without a leader there is no status, so this is where an operator learns that the coordinator group waits. */
-    private String explainTimeout() {
+    private String explainTimeout(AdminRequest request) {
         Optional<String> wait = bootstrapWait.get();
         if (wait.isPresent()) {
             return wait.get();
         }
         String reason = local.get().getReplica().getLeader() == 0
-                ? "the coordinator group has no leader"
+                ? "the coordinator group has no leader" + (request.getCommand().hasResumeHistory() ? RESUME_REMEDY : "")
                 : "the coordinator leader did not finish the request in time";
         return reason
                 + liveness.describeWaitingGroups(MAX_NAMED_WAITING_GROUP_COUNT).stream()

@@ -57,6 +57,9 @@ public final class VolumeCommands {
     /** An operator has asked this process to begin the present history, so it is verified once the log has the restore. */
     private boolean hasRestoreCommand;
 
+    /** An operator has told this process that no volume was restored. */
+    private boolean hasResumeCommand;
+
     private boolean isTicking;
     private long nextSubmissionMs;
 
@@ -76,7 +79,7 @@ public final class VolumeCommands {
         this.local = local;
         this.router = router;
         startHistoryId = history.getId();
-        verdicts = new MarkerVerdicts(env, history, local, this::awaitsLoggedRestore);
+        verdicts = new MarkerVerdicts(env, history, local, this::awaitsLoggedRestore, () -> hasResumeCommand);
     }
 
     public void start() {
@@ -137,6 +140,7 @@ public final class VolumeCommands {
     }
 
     private void resumeCoordinators() {
+        hasResumeCommand = true;
         keeper.resumeHistory();
         Topologies.listCoordinators(topology.get())
                 .forEach(node -> MarkerKeeper.sendMessage(

@@ -132,6 +132,8 @@ public final class RecoveryActions {
                 .setMapVersion(mapVersion)
                 .setMovesCompleted(finish.getCommittedMovesCount())
                 .setMovesAborted(finish.getAbortedMoveCount())
+                .addAllDisputedRanges(finish.getDisputedRangesList())
+                .addAllUnownedRanges(finish.getUnownedRangesList())
                 .addAllUsers(
                         state.getTopology().hasUserTable()
                                 ? Users.listNames(state.getTopology().getUserTable())

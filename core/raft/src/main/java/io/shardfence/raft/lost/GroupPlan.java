@@ -76,6 +76,10 @@ record GroupPlan(
                 : Action.WAIT;
     }
 
+    boolean isUnfinished() {
+        return selectAction() != Action.NONE && selectAction() != Action.IMPOSSIBLE;
+    }
+
     /** Returns whether the order would give the source the voters that it already has. */
     boolean repeatsVoters() {
         return selectAction() == Action.REPLACE_VOTERS
@@ -87,6 +91,14 @@ record GroupPlan(
         return selectAction() == Action.NONE
                 ? List.of()
                 : listMembers().stream().filter(survey::isSilent).toList();
+    }
+
+    /** Returns the latest map version that a replica has applied. */
+    long getMapVersion() {
+        return replicas.values().stream()
+                .mapToLong(SurvivingReplica::getMapVersion)
+                .max()
+                .orElse(0);
     }
 
     /** Returns whether the shard has a leader, which waits for the coordinators to tell it its chunks. */
@@ -135,13 +147,21 @@ record GroupPlan(
         return orders;
     }
 
-    /** Returns nothing if the group needs no order. */
+    /** Returns nothing if the group needs no order. All of {@link #listRequiredSilentNodes} must be parked. */
     Optional<LostGroup> describeLoss() {
         Action action = selectAction();
         if (action == Action.NONE || action == Action.WAIT) {
             return Optional.empty();
         }
         LostGroup.Builder loss = LostGroup.newBuilder().setGroup(Groups.formatName(group));
+        List<Integer> parkedNodes = listRequiredSilentNodes();
+        if (!parkedNodes.isEmpty()) {
+            return Optional.of(loss.addAllSurvivors(survey.getNames(parkedNodes))
+                    .setDataLoss(DataLoss.DATA_LOSS_POSSIBLE)
+                    .setReason(
+                            "a node with the marker of a volume snapshot reports its log only after the coordinators have gone on")
+                    .build());
+        }
         if (action == Action.IMPOSSIBLE) {
             return Optional.of(loss.setDataLoss(DataLoss.DATA_LOSS_TOTAL)
                     .setReason("no replica with a whole state survives")
@@ -254,10 +274,21 @@ record GroupPlan(
         int source = findSource().orElseThrow();
         List<Integer> voters = getSource().getMembership().getVotersList();
         return replicas.entrySet().stream()
-                .filter(entry ->
-                        entry.getKey() == source || (entry.getValue().getHasState() && voters.contains(entry.getKey())))
+                .filter(entry -> entry.getKey() == source
+                        || (entry.getValue().getHasState()
+                                && voters.contains(entry.getKey())
+                                && !needsLostNodes(entry.getValue())))
                 .map(Map.Entry::getKey)
                 .toList();
+    }
+
+    /** Such a replica recovers by the outdated voters of its own log, so it could never vote for the source. It rejoins as a learner too. */
+    private boolean needsLostNodes(SurvivingReplica replica) {
+        return !replica.getIsRecovered()
+                && !replica.getCanTrustDisk()
+                && !Quorums.hasQuorum(
+                        replica.getMembership().getVotersList(),
+                        node -> !survey.lostNodes().contains(node));
     }
 
     /** Returns every node that the topology or a surviving log names as a member. */

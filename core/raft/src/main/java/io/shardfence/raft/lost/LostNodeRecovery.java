@@ -13,6 +13,7 @@ import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.SurvivingReplica;
 import io.shardfence.protocol.wire.SurvivorReport;
+import io.shardfence.protocol.wire.SurvivorSurvey;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.raft.host.RaftHost;
 import java.util.List;
@@ -21,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -31,9 +33,10 @@ public final class LostNodeRecovery {
 
     private final Environment env;
     private final RaftHost raftHost;
+    private final BooleanSupplier isParked;
     private final Supplier<Topology> topology;
     private final Consumer<SurvivingReplica.Builder> describeState;
-    private final Map<Long, Map<Integer, SurvivorReport>> reportsBySurvey = new TreeMap<>();
+    private final Map<Long, SurveyResult> resultsBySurvey = new TreeMap<>();
 
     /** Sends a request to the coordinators, and calls back once, with a retryable reply after a few seconds. */
     public interface AdminSender {
@@ -52,11 +55,13 @@ public final class LostNodeRecovery {
     public LostNodeRecovery(
             Environment env,
             RaftHost raftHost,
+            BooleanSupplier isParked,
             Supplier<Topology> topology,
             Consumer<SurvivingReplica.Builder> describeState) {
         this.describeState = describeState;
         this.env = env;
         this.raftHost = raftHost;
+        this.isParked = isParked;
         this.topology = topology;
     }
 
@@ -80,27 +85,33 @@ public final class LostNodeRecovery {
         if (peer <= 0) {
             return;
         }
+        SurveyResult result = resultsBySurvey.get(message.getSurveyId());
         switch (message.getBodyCase()) {
-            case SURVEY -> {
-                SurvivorReport.Builder report = raftHost.describeSurvivors(
-                                message.getSurvey().getLostNodesList())
-                        .setTopologyVersion(topology.get().getVersion());
-                report.getReplicasBuilderList().forEach(describeState);
-                sendMessage(
-                        peer,
-                        LostNodesMessage.newBuilder()
-                                .setSurveyId(message.getSurveyId())
-                                .setReport(report));
-            }
+            case SURVEY -> sendMessage(peer, answerSurvey(message.getSurvey()).setSurveyId(message.getSurveyId()));
             case REPORT -> {
-                Map<Integer, SurvivorReport> reports = reportsBySurvey.get(message.getSurveyId());
-                if (reports != null) {
-                    reports.put(peer, message.getReport());
+                if (result != null) {
+                    result.reports().put(peer, message.getReport());
+                }
+            }
+            case IS_PARKED -> {
+                if (result != null) {
+                    result.parkedNodes().add(peer);
                 }
             }
             case ORDER -> raftHost.continueGroup(message.getOrder());
             case BODY_NOT_SET -> {}
         }
+    }
+
+    /** A parked node sends no report, which its receiver would take for that of a node without replicas. */
+    private LostNodesMessage.Builder answerSurvey(SurvivorSurvey survey) {
+        if (isParked.getAsBoolean()) {
+            return LostNodesMessage.newBuilder().setIsParked(true);
+        }
+        SurvivorReport.Builder report = raftHost.describeSurvivors(survey.getLostNodesList())
+                .setTopologyVersion(topology.get().getVersion());
+        report.getReplicasBuilderList().forEach(describeState);
+        return LostNodesMessage.newBuilder().setReport(report);
     }
 
     void sendMessage(int node, LostNodesMessage.Builder message) {
@@ -118,25 +129,20 @@ public final class LostNodeRecovery {
     /** With {@code asksLostNodes} it lasts until its timeout, in which a lost node that still runs would answer. */
     void runSurvey(Set<Integer> lostNodes, boolean asksLostNodes, Consumer<SurveyResult> callback) {
         long id = env.random().nextLong();
-        Map<Integer, SurvivorReport> reports = new TreeMap<>();
-        reportsBySurvey.put(id, reports);
-        continueSurvey(
-                id,
-                new SurveyResult(topology.get(), lostNodes, reports),
-                asksLostNodes,
-                env.scheduler().getNowMs() + SURVEY_TIMEOUT_MS,
-                callback);
+        SurveyResult result = new SurveyResult(topology.get(), lostNodes, new TreeMap<>(), new TreeSet<>());
+        resultsBySurvey.put(id, result);
+        continueSurvey(id, result, asksLostNodes, env.scheduler().getNowMs() + SURVEY_TIMEOUT_MS, callback);
     }
 
     private void continueSurvey(
             long id, SurveyResult result, boolean asksLostNodes, long deadlineMs, Consumer<SurveyResult> callback) {
         List<Integer> missingNodes = result.topology().getNodesList().stream()
                 .map(NodeInfo::getId)
-                .filter(node -> !result.reports().containsKey(node)
+                .filter(node -> !result.hasAnswered(node)
                         && (asksLostNodes || !result.lostNodes().contains(node)))
                 .toList();
         if (missingNodes.isEmpty() || env.scheduler().getNowMs() >= deadlineMs) {
-            reportsBySurvey.remove(id);
+            resultsBySurvey.remove(id);
             callback.accept(result);
             return;
         }

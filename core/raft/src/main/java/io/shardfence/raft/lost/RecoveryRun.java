@@ -2,6 +2,7 @@ package io.shardfence.raft.lost;
 
 import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.Command;
@@ -84,23 +85,24 @@ final class RecoveryRun {
             }
             return;
         }
-        plans.forEach(plan -> plan.describeLoss().ifPresent(loss -> lossesByGroup.putIfAbsent(plan.group(), loss)));
+        plans.stream()
+                .filter(plan ->
+                        request.getDryRun() || plan.listRequiredSilentNodes().isEmpty())
+                .forEach(plan -> plan.describeLoss().ifPresent(loss -> lossesByGroup.putIfAbsent(plan.group(), loss)));
         if (request.getDryRun()) {
             listener.onReply(createReply().build());
             return;
         }
         hasActed = true;
         isFenceImpossible |= !survey.hasCoordinatorState();
-        List<GroupPlan> unfinished = plans.stream()
-                .filter(plan -> plan.selectAction() != GroupPlan.Action.NONE
-                        && plan.selectAction() != GroupPlan.Action.IMPOSSIBLE)
-                .toList();
+        List<GroupPlan> unfinished =
+                plans.stream().filter(GroupPlan::isUnfinished).toList();
         if (!unfinished.isEmpty() && unfinished.get(0).group() == Groups.COORDINATOR) {
             sendOrders(unfinished.subList(0, 1));
         } else if (!survey.isFenced() && !isFenceImpossible) {
             logLostNodes();
         } else if (!unfinished.isEmpty()) {
-            sendOrders(unfinished);
+            sendOrders(isFenceImpossible ? unfinished : selectFirstShards(unfinished, allPlans.get(0)));
         } else if (allPlans.stream().anyMatch(GroupPlan::doubtsOwnership) && !isFenceImpossible) {
             checkRollback("some shards wait for the coordinators to confirm their chunks");
         } else {
@@ -108,9 +110,20 @@ final class RecoveryRun {
         }
     }
 
+    /**
+     * Coordinators that have lost a commit would confirm their outdated map to a shard that has lost it too, which would then serve the
+     * chunks that it has given away. So the shards that have applied later commits go on first: their reports show the rollback.
+     */
+    private static List<GroupPlan> selectFirstShards(List<GroupPlan> shards, GroupPlan coordinators) {
+        List<GroupPlan> laterShards = shards.stream()
+                .filter(plan -> plan.getMapVersion() > coordinators.getMapVersion())
+                .toList();
+        return laterShards.isEmpty() ? shards : laterShards;
+    }
+
     private Optional<String> findBlocker(SurveyResult survey, List<GroupPlan> plans) {
-        Set<Integer> runningNodes = new TreeSet<>(survey.reports().keySet());
-        runningNodes.retainAll(lostNodes);
+        Set<Integer> runningNodes = new TreeSet<>(lostNodes);
+        runningNodes.removeIf(lostNode -> !survey.hasAnswered(lostNode));
         survey.reports().values().forEach(report -> runningNodes.addAll(report.getHeardNodesList()));
         if (!runningNodes.isEmpty()) {
             return Optional.of(survey.joinNames(runningNodes) + " still " + (runningNodes.size() == 1 ? "runs" : "run")
@@ -123,12 +136,38 @@ final class RecoveryRun {
                             + survey.joinNames(laterNodes.subList(0, 1))
                             + "; send the request to that server, for example by naming it first in the cluster file");
         }
-        return plans.stream()
-                .filter(plan -> !plan.listRequiredSilentNodes().isEmpty())
-                .findFirst()
-                .map(plan -> Groups.formatName(plan.group()) + " also has a replica on "
-                        + survey.joinNames(plan.listRequiredSilentNodes())
+        Set<Integer> parkedNodes = new TreeSet<>();
+        for (GroupPlan plan : plans) {
+            List<Integer> silentNodes = plan.listRequiredSilentNodes().stream()
+                    .filter(member -> !survey.hasAnswered(member))
+                    .toList();
+            if (!silentNodes.isEmpty()) {
+                return Optional.of(Groups.formatName(plan.group()) + " also has a replica on "
+                        + survey.joinNames(silentNodes)
                         + ", which does not answer; start it, or name it too if it is lost");
+            }
+            parkedNodes.addAll(plan.listRequiredSilentNodes());
+        }
+        return parkedNodes.isEmpty() ? Optional.empty() : findParkedBlocker(survey, plans.get(0), parkedNodes);
+    }
+
+    /** Only a coordinator leader lets a parked server open its replicas, so such a server must not block the coordinators' step. */
+    private static Optional<String> findParkedBlocker(
+            SurveyResult survey, GroupPlan firstPlan, Set<Integer> parkedNodes) {
+        boolean hasParkedCoordinator =
+                Topologies.listCoordinators(survey.topology()).stream().anyMatch(survey.parkedNodes()::contains);
+        if (firstPlan.group() == Groups.COORDINATOR
+                && firstPlan.isUnfinished()
+                && firstPlan.listRequiredSilentNodes().isEmpty()) {
+            return Optional.empty();
+        }
+        return Optional.of("no replica runs on " + survey.joinNames(parkedNodes)
+                + " yet, because of the marker of a volume snapshot. "
+                + (hasParkedCoordinator || survey.hasCoordinatorState()
+                        ? "If no volume was restored, run `shardfence recover --resume-history`, which exits 75 while the"
+                                + " coordinators have no quorum, and then this command again"
+                        : "The coordinators are lost too, so stop those servers, delete `volume-snapshot` from their data"
+                                + " directories, start them, and run this command again"));
     }
 
     private void sendOrders(List<GroupPlan> plans) {

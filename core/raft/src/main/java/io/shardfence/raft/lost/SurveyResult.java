@@ -21,8 +21,10 @@ import java.util.stream.IntStream;
  * @param topology that of the node that has asked
  * @param lostNodes those of the request and of earlier ones
  * @param reports by node
+ * @param parkedNodes those that run, but have no report until they have opened their replicas
  */
-record SurveyResult(Topology topology, Set<Integer> lostNodes, Map<Integer, SurvivorReport> reports) {
+record SurveyResult(
+        Topology topology, Set<Integer> lostNodes, Map<Integer, SurvivorReport> reports, Set<Integer> parkedNodes) {
     /** Returns the plans of all groups, the coordinators first. */
     List<GroupPlan> planGroups() {
         Map<Integer, Map<Integer, SurvivingReplica>> replicasByGroup = new TreeMap<>();
@@ -46,7 +48,11 @@ record SurveyResult(Topology topology, Set<Integer> lostNodes, Map<Integer, Surv
                 .toList();
     }
 
-    /** Returns whether {@code node} has not answered, although it is neither lost nor removed. */
+    boolean hasAnswered(int node) {
+        return reports.containsKey(node) || parkedNodes.contains(node);
+    }
+
+    /** Returns whether {@code node} has sent no report, although it is neither lost nor removed. */
     boolean isSilent(int node) {
         return !reports.containsKey(node)
                 && !lostNodes.contains(node)
@@ -62,6 +68,7 @@ record SurveyResult(Topology topology, Set<Integer> lostNodes, Map<Integer, Surv
                 .flatMap(report -> report.getReplicasList().stream())
                 .anyMatch(replica -> replica.getGroup() == Groups.COORDINATOR
                         && replica.getHasState()
+                        && !replica.getLacksHistory()
                         && replica.getLastIndex() > 1);
     }
 
@@ -82,7 +89,9 @@ record SurveyResult(Topology topology, Set<Integer> lostNodes, Map<Integer, Surv
                 && reports.values().stream()
                         .filter(report -> report.getTopologyVersion() == topology.getVersion())
                         .flatMap(report -> report.getReplicasList().stream())
-                        .anyMatch(replica -> replica.getGroup() == Groups.COORDINATOR && replica.getIsServing());
+                        .anyMatch(replica -> replica.getGroup() == Groups.COORDINATOR
+                                && replica.getIsServing()
+                                && !replica.getLacksHistory());
     }
 
     List<String> getNames(Collection<Integer> nodes) {

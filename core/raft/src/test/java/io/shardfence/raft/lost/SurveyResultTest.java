@@ -35,7 +35,7 @@ class SurveyResultTest {
     }
 
     private static SurveyResult createSurvey(Map<Integer, SurvivorReport> reports) {
-        return new SurveyResult(TOPOLOGY, Set.of(), reports);
+        return new SurveyResult(TOPOLOGY, Set.of(), reports, Set.of());
     }
 
     private static SurvivorReport createReport(long topologyVersion, int group) {

@@ -117,7 +117,6 @@ public final class ServerNode implements Endpoint {
         stateStore.setCorruptionListener(range -> shards.onCorruption(range, raftHost));
         heartbeats =
                 new ServerHeartbeats(server, raftHost, history, coordinatorLinks, transferControl, this::getShardViews);
-        lostNodeRecovery = new LostNodeRecovery(env, raftHost, this::getTopology, shardMessages::describeShardState);
         markerKeeper = new MarkerKeeper(
                 server.env(),
                 markerStore,
@@ -126,6 +125,8 @@ public final class ServerNode implements Endpoint {
                 this::getTopology,
                 coordinatorLinks::listCoordinators,
                 false);
+        lostNodeRecovery = new LostNodeRecovery(
+                env, raftHost, markerKeeper::isParked, this::getTopology, shardMessages::describeShardState);
     }
 
     /** It must precede {@link #start}. */
@@ -280,7 +281,7 @@ public final class ServerNode implements Endpoint {
         if (message.hasVolume()) {
             markerKeeper.onMessage(peer, message.getVolume());
             return;
-        } else if ((markerKeeper.isParked() && !message.hasDataRequest())
+        } else if ((markerKeeper.isParked() && !message.hasDataRequest() && !message.hasLostNodes())
                 || server.transfers().getDetours().forwardMessage(server.env().network(), peer, message)) {
             return;
         }

@@ -196,6 +196,7 @@ final class ShardMessages {
         ShardReplica shard = shards.find(replica.getGroup());
         if (shard != null) {
             replica.setDoubtsOwnership(shard.getState().doubtsOwnership())
+                    .setMapVersion(shard.getState().getMapVersion())
                     .addAllIncompletePositions(shard.getState()
                             .getIncompletePositions(server.env().scheduler().getWallTimeUs()));
         }

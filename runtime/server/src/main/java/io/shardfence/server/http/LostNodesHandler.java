@@ -3,8 +3,6 @@ package io.shardfence.server.http;
 import io.shardfence.httpapi.HttpApi;
 import io.shardfence.httpapi.InvalidInputException;
 import io.shardfence.httpapi.ProtoBinder;
-import io.shardfence.protocol.Outcomes;
-import io.shardfence.protocol.VolumeRestores;
 import io.shardfence.protocol.wire.ErrorReply;
 import io.shardfence.protocol.wire.LostNodesReply;
 import io.shardfence.protocol.wire.LostNodesRequest;
@@ -48,17 +46,12 @@ record LostNodesHandler(NodeContext context) {
                         ErrorReply.newBuilder().setOutcome(outcome).build()));
             }
         };
-        if (context.getMarkerKeeper().isParked()) {
-            listener.onRefusal(Outcomes.createRejected(
-                    context.node().name() + " runs no replica: " + VolumeRestores.MARKER_REMEDY));
-        } else {
-            context.getLostNodeRecovery()
-                    .runRequest(
-                            body.build(),
-                            (adminRequest, callback) ->
-                                    context.client().sendAdminRequest(adminRequest, ADMIN_TIMEOUT_MS, callback),
-                            listener);
-        }
+        context.getLostNodeRecovery()
+                .runRequest(
+                        body.build(),
+                        (adminRequest, callback) ->
+                                context.client().sendAdminRequest(adminRequest, ADMIN_TIMEOUT_MS, callback),
+                        listener);
         return response;
     }
 
