@@ -60,7 +60,7 @@ final class CoordinatorRecovery {
             Leader leader = replica.getLeader();
             return current.pollRequest(
                     request,
-                    leader == null ? List.of() : leader.listUnconfirmedShards(),
+                    leader == null ? List.of() : leader.pollUnconfirmedShards(),
                     leader != null && leader.awaitsServerTopologies());
         }
         Optional<String> blocker = bootstrap.findRecoveryBlocker();

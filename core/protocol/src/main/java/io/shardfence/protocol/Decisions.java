@@ -10,10 +10,12 @@ public final class Decisions {
 
     /** Returns whether a log with {@code decisions} is known to hold {@code decision}. */
     public static boolean includes(List<Decision> decisions, Decision decision) {
-        return decision.getIndex() == 0
-                || decisions.stream()
-                        .anyMatch(known -> known.getLeadershipId() == decision.getLeadershipId()
-                                && known.getIndex() >= decision.getIndex());
+        for (Decision known : decisions) {
+            if (known.getLeadershipId() == decision.getLeadershipId() && known.getIndex() >= decision.getIndex()) {
+                return true;
+            }
+        }
+        return decision.getIndex() == 0;
     }
 
     /** Returns the decision that stands for the first {@code actionCount} actions of data directory 5 and earlier. */

@@ -116,6 +116,7 @@ enum Bounds {
     LOST_ENTRIES(ROLLBACK, "losesEntries = true"),
     RECOVERED_COORDINATORS(Specification.COORDINATOR_RECOVERY, "maxFailovers = 1"),
     LAGGING_SURVIVORS(Specification.RECOVERED_OWNER, "maxMoves = 3"),
+    SKIPPED_LISTS(Specification.TAKEOVER, "maxChanges = 4"),
     LOST_COMMIT(Specification.INHERITED_RECEIPTS, "maxRollbacks = 2"),
     TRUSTED_DISKS(Specification.CORRECTION, "splitsChunks = false"),
     CORRECTED_SPLIT(Specification.CORRECTION, "splitsChunks = true"),

@@ -67,6 +67,7 @@ enum Goal {
     SHARD_SKIPS_SPLIT(Bounds.TWO_SPLITS, "ShardSkipsSplit"),
     SNAPSHOT_PRECEDES_SPLIT(Bounds.TWO_SPLITS, "SnapshotPrecedesSplit"),
     ROLLBACK_IS_MARKED(Bounds.LOST_ENTRIES, "RollbackIsMarked"),
+    IDLE_SHARD_GETS_NO_LIST(Bounds.SKIPPED_LISTS, "IdleShardGetsNoList"),
     INHERITED_RECEIPT_ENDS(Bounds.LOST_COMMIT, "InheritedReceiptEnds"),
     RECEIPT_OUTLIVES_LOST_COMMIT(Bounds.LOST_COMMIT, "ReceiptOutlivesLostCommit"),
     MARKS_ARE_CLEARED(Bounds.TRUSTED_DISKS, "MarksAreCleared"),

@@ -433,6 +433,10 @@ public enum Race implements KnownRace {
             Bounds.SOLE_REPLICA,
             "RestartIsNotCorrected",
             "A restart during a cutover causes a correction of ownership."),
+    TAKEOVER_IGNORES_LATER_REPORTS(
+            Bounds.SKIPPED_LISTS, "OutdatedListIsReplaced", "A new leader decides only once which shards need a list."),
+    TAKEOVER_IGNORES_SETTINGS(
+            Bounds.SKIPPED_LISTS, "OutdatedListIsReplaced", "A new leader takes every empty list as current."),
     INHERITED_RECEIPT_IS_DROPPED(
             Bounds.LOST_COMMIT,
             "CutoverIsNotUndone",

@@ -29,6 +29,7 @@ enum Specification {
     ROLLBACK("rollback.pml", "DECISIONS 4"),
     WITNESSES("witnesses.pml", "WITNESSES 3"),
     INHERITED_RECEIPTS("inherited_receipts.pml", "LEADERSHIPS 4"),
+    TAKEOVER("takeover.pml", "LEADERSHIPS 3"),
     COORDINATOR_RECOVERY("coordinator_recovery.pml", "SHARDS 2"),
     RECOVERED_OWNER("recovered_owner.pml", "SHARDS 3"),
     TOPOLOGIES("topologies.pml", "MAX_VERSION 6"),

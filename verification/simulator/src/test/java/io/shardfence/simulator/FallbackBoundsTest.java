@@ -12,6 +12,7 @@ import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.ClusterHealthQuery;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.Envelope;
+import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.TokenRedemption;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.protocol.wire.TopologyQuery;
@@ -86,6 +87,10 @@ class FallbackBoundsTest {
         previousLeader.getProcess().crash();
         simulation.waitUntil(
                 "a leader is elected", () -> cluster.findCoordinatorLeader().isPresent());
+        // It changes every list.
+        Command.Builder scrub = Command.newBuilder().setId("scrub");
+        scrub.getStartScrubBuilder();
+        simulation.requireOutcome(scrub.build(), OutcomeStatus.OUTCOME_STATUS_OK);
         simulation.getScheduler().runFor(100);
         cluster.getNetwork()
                 .addFilter((sender, receiver, lane, message) -> !message.hasDirective() || directives.add(message));

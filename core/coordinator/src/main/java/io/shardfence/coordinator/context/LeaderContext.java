@@ -33,6 +33,7 @@ public record LeaderContext(
         DriverRecords timers,
         IntSet laggingShards,
         IntSet contradictingShards,
+        InheritedLists inheritedLists,
         StopPriority stopPriority) {
     /** Fewer shards are all visited within about a millisecond. */
     private static final int MAX_UNDEFERRED_SHARD_COUNT = 256;
@@ -57,6 +58,7 @@ public record LeaderContext(
                 new DriverRecords(env.scheduler(), state.getLeaderTimers()),
                 new IntRBTreeSet(),
                 new IntRBTreeSet(),
+                new InheritedLists(state, rules.keepsInheritedReceipts()),
                 new StopPriority(env.scheduler()));
     }
 
@@ -102,9 +104,17 @@ public record LeaderContext(
         return report.getLeadershipId() == leadershipId && report.getDirectiveTimeUs() >= timeUs;
     }
 
-    /** Returns whether the shard has a leader, applies its lists, and has reported its size since it accepted this term. */
+    /**
+     * Returns whether the shard has logged the settings, row version and restore token of the action at {@code timeUs}, or later ones.
+     * Unlike {@link #hasAcceptedDirective}, this also holds for a shard that needs no list of this leadership.
+     */
+    public boolean hasAcceptedSettings(int shard, long timeUs) {
+        return hasAcceptedDirective(shard, timeUs) || inheritedLists.hasPresentSettings(reports.getReport(shard));
+    }
+
+    /** Returns whether the shard has a leader, applies its lists, and has reported its size since it got a current one. */
     public boolean isResponsive(int shard) {
-        return reports.getReport(shard).getLeadershipId() == leadershipId
+        return (inheritedLists.isCurrent(shard) || reports.getReport(shard).getLeadershipId() == leadershipId)
                 && reports.getLeaderNode(shard) != 0
                 && reports.hasChunkSizes(shard)
                 && !laggingShards.contains(shard);

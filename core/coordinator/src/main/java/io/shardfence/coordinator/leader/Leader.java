@@ -202,7 +202,7 @@ public final class Leader implements StateListener {
         jobs.onTick();
         // Before the first lists, so that these do not defer the catch-ups of the previous term.
         jobs.advanceJobs();
-        directives.markNewShards();
+        directives.markOutdatedShards();
         directives.markWitnessesChanged();
     }
 
@@ -231,8 +231,9 @@ public final class Leader implements StateListener {
         return context.getWitnesses().isWitnessed(lastDecisionTimeUs);
     }
 
-    /** Returns the formed shards that have not accepted a directive of this leadership. Any of them may yet show a rollback. */
-    public List<Integer> listUnconfirmedShards() {
+    /** Sends a directive to the formed shards that have accepted none of this leadership, and returns them. Any of them may yet show a rollback. */
+    public List<Integer> pollUnconfirmedShards() {
+        directives.markUnlistedShards();
         return context.state().getTopology().getShardsList().stream()
                 .filter(shard -> shard.getStatus() != ShardStatus.SHARD_STATUS_FORMING)
                 .map(ShardInfo::getId)
@@ -347,6 +348,7 @@ public final class Leader implements StateListener {
         }
         // After a restore of volumes, a shard with a doubt keeps its old history number until it has the answer.
         directives.answerDoubt(report);
+        directives.markIfOutdated(report.getShard());
         if (report.getHistoryNumber() < context.state().getTopology().getHistoryNumber()) {
             return;
         }
@@ -426,7 +428,7 @@ public final class Leader implements StateListener {
 
     public void onEntryApplied() {
         if (topologyPublisher.publishIfChanged()) {
-            directives.markNewShards();
+            directives.markOutdatedShards();
         }
         balancerDue = true;
         advanceTask.request();

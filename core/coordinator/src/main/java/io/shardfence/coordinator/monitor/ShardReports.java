@@ -4,6 +4,7 @@ import io.shardfence.protocol.env.Scheduler;
 import io.shardfence.protocol.wire.ChunkSize;
 import io.shardfence.protocol.wire.ChunkSizes;
 import io.shardfence.protocol.wire.ShardReport;
+import io.shardfence.protocol.wire.ShardShares;
 import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -24,6 +25,7 @@ public final class ShardReports {
     private final Int2IntLinkedOpenHashMap disconnectCounts = new Int2IntLinkedOpenHashMap();
 
     private int chunkCount;
+    private ShardShares shares = ShardShares.getDefaultInstance();
 
     private static final class Entry {
         ShardReport report = ShardReport.getDefaultInstance();
@@ -69,6 +71,15 @@ public final class ShardReports {
             chunkCount = count;
             entries.forEach(entry -> entry.sizes = omitForeignIndexes(entry.sizes));
         }
+    }
+
+    /** Returns the shares of the latest plan of this node as the leader, or those in a leader's heartbeat if that came later. */
+    public ShardShares getShares() {
+        return shares;
+    }
+
+    public void setShares(ShardShares latest) {
+        shares = latest;
     }
 
     public void onDisconnect(int node) {

@@ -29,7 +29,7 @@ public final class DirectiveSender {
     /** A shard whose disk hangs still reports. Its moves would only occupy slots until they stall. */
     private static final long MAX_ACKNOWLEDGEMENT_DELAY_MS = 2_500;
 
-    /** A new term or an aborted job changes hundreds of lists, and a stop must not wait for all of them. */
+    /** A setting or an aborted job changes hundreds of lists, and a stop must not wait for all of them. */
     private static final int MAX_LISTS_PER_TURN = 32;
 
     /** A slow leader sees every list unacknowledged, and must not answer that with a message to every replica of the cluster. */
@@ -42,8 +42,10 @@ public final class DirectiveSender {
     private final List<Channel> channels = new ArrayList<>();
     /** The shards for whose changed lists a stop or a user waits. */
     private final ListQueue urgentShards;
-    /** The other shards whose lists have changed. */
+    /** The other shards with copies whose lists have changed. */
     private final ListQueue ordinaryShards;
+    /** Those without a copy. A change of the settings queues all shards, and no move may wait for that. */
+    private final ListQueue idleShards;
     /** Their lists only drop closed moves, so they wait for another change or the next tick, which saves a log entry. */
     private final IntLinkedOpenHashSet lazyShards = new IntLinkedOpenHashSet();
 
@@ -69,6 +71,7 @@ public final class DirectiveSender {
         this.context = context;
         urgentShards = new ListQueue(context.reports());
         ordinaryShards = new ListQueue(context.reports());
+        idleShards = new ListQueue(context.reports());
         abortConfirmations = new AbortConfirmations(context, this::markChanged);
         checksumMarker = context.env().random().nextLong();
         flushTask = new DeferredTask(context.env().scheduler(), this::sendChangedLists);
@@ -107,8 +110,13 @@ public final class DirectiveSender {
     }
 
     public void markChanged(int shard) {
-        if (!urgentShards.containsShard(shard)) {
-            ordinaryShards.addLast(shard);
+        if (!urgentShards.containsShard(shard) && !ordinaryShards.containsShard(shard)) {
+            if (getChannel(shard).copies.isEmpty()) {
+                idleShards.addLast(shard);
+            } else {
+                idleShards.removeShard(shard);
+                ordinaryShards.addLast(shard);
+            }
         }
         flushTask.request();
     }
@@ -120,6 +128,7 @@ public final class DirectiveSender {
 
     private void markFirst(int shard) {
         ordinaryShards.removeShard(shard);
+        idleShards.removeShard(shard);
         urgentShards.addFirst(shard);
         flushTask.request();
     }
@@ -127,6 +136,7 @@ public final class DirectiveSender {
     /** Users wait for the list that ends the freeze of a move of {@code donor}. */
     void markUnfrozen(int donor) {
         ordinaryShards.removeShard(donor);
+        idleShards.removeShard(donor);
         urgentShards.addLast(donor);
         flushTask.request();
     }
@@ -143,8 +153,23 @@ public final class DirectiveSender {
                 .forEach(this::compareOwnership);
     }
 
-    /** Gives their first list to the shards that have none of this term. */
-    public void markNewShards() {
+    /** Gives their first list to the shards that have none of this term, unless that of an earlier term is still current. */
+    public void markOutdatedShards() {
+        IntStream.range(0, context.state().getTopology().getShardsCount()).forEach(this::markIfOutdated);
+    }
+
+    /** As {@link #markOutdatedShards}, for one shard by its latest report. */
+    public void markIfOutdated(int shard) {
+        Channel channel = getChannel(shard);
+        if (channel.sequence == 0
+                && !context.inheritedLists()
+                        .checkReport(shard, context.reports().getReport(shard), !channel.copies.isEmpty())) {
+            markChanged(shard);
+        }
+    }
+
+    /** Gives a list to every shard that has none of this term. It serves a caller for whom a report may be too old. */
+    public void markUnlistedShards() {
         IntStream.range(0, context.state().getTopology().getShardsCount())
                 .filter(shard -> getChannel(shard).sequence == 0)
                 .forEach(this::markChanged);
@@ -243,6 +268,8 @@ public final class DirectiveSender {
 
     /** Returns the sequence number that each lagging shard has yet to acknowledge, also of a list that waits to be sent. */
     public Int2LongLinkedOpenHashMap collectUnacknowledged() {
+        // Only the fence of this term keeps out the delayed lists of earlier ones.
+        markUnlistedShards();
         lazyShards.forEach(this::markChanged);
         Int2LongLinkedOpenHashMap sequences = new Int2LongLinkedOpenHashMap();
         unacknowledgedShards.forEach(shard -> sequences.put(shard, getChannel(shard).sequence));
@@ -254,6 +281,7 @@ public final class DirectiveSender {
         };
         urgentShards.forEach(addNextSequence);
         ordinaryShards.forEach(addNextSequence);
+        idleShards.forEach(addNextSequence);
         return sequences;
     }
 
@@ -266,18 +294,22 @@ public final class DirectiveSender {
     }
 
     private void sendChangedLists() {
-        int queuedCount = urgentShards.getSize() + ordinaryShards.getSize();
-        // A stop aborts hundreds of moves, and a new term changes every list.
+        int queuedCount = getQueuedCount();
+        // A stop aborts hundreds of moves, and a backup changes every list.
         boolean isDeferring =
                 queuedCount > MAX_LISTS_PER_TURN && context.stopPriority().isActive();
         sendLists(Math.min(MAX_LISTS_PER_TURN, isDeferring ? urgentShards.getSize() : queuedCount));
-        if (canSend() && !(urgentShards.isEmpty() && ordinaryShards.isEmpty()) && !continuationScheduled) {
+        if (canSend() && getQueuedCount() > 0 && !continuationScheduled) {
             continuationScheduled = true;
             context.env().scheduler().schedule(1, () -> {
                 continuationScheduled = false;
                 flushTask.request();
             });
         }
+    }
+
+    private int getQueuedCount() {
+        return urgentShards.getSize() + ordinaryShards.getSize() + idleShards.getSize();
     }
 
     /** A leader that has entered a later term may already have applied entries that its own term must not list. */
@@ -287,7 +319,9 @@ public final class DirectiveSender {
 
     private void sendLists(int listCount) {
         for (int count = 0; count < listCount && canSend(); count++) {
-            int shard = (urgentShards.isEmpty() ? ordinaryShards : urgentShards).removeFirst();
+            ListQueue queue =
+                    !urgentShards.isEmpty() ? urgentShards : ordinaryShards.isEmpty() ? idleShards : ordinaryShards;
+            int shard = queue.removeFirst();
             lazyShards.remove(shard);
             if (context.state().membership.getStatus(shard) == ShardStatus.SHARD_STATUS_FORMING) {
                 continue;

@@ -4,14 +4,12 @@ import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.state.ChunkMap;
 import io.shardfence.coordinator.state.Copy;
 import io.shardfence.protocol.ChunkSpace;
-import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.env.VersionRange;
 import io.shardfence.protocol.wire.CopyDirective;
 import io.shardfence.protocol.wire.Directive;
 import io.shardfence.protocol.wire.MovePhase;
 import io.shardfence.protocol.wire.OwnershipCorrection;
-import io.shardfence.protocol.wire.RestoreRecord;
 import io.shardfence.protocol.wire.Topology;
 import java.util.Collection;
 
@@ -27,7 +25,7 @@ final class Directives {
             Collection<TrackedCopy> copies,
             Collection<Long> confirmedAborts) {
         Topology topology = context.state().getTopology();
-        Directive.Builder directive = Directive.newBuilder()
+        Directive.Builder directive = context.inheritedLists().getSettings().toBuilder()
                 .setShard(shard)
                 .setTerm(context.term())
                 .setSequence(sequence)
@@ -36,27 +34,10 @@ final class Directives {
                 .addAllDecisions(context.state()
                         .decisions
                         .listDecisions(context.reports().getReport(shard).getDecision()))
-                .setKeepsInheritedReceipts(context.rules().keepsInheritedReceipts())
                 .addAllConfirmedAborts(confirmedAborts)
                 .setTimeUs(context.state().getTimeUs())
-                .setHistoryNumber(topology.getHistoryNumber())
                 .setCoordinatorNode(context.env().nodeId())
-                .setRestoreToken(Restores.getToken(context.state().restores.getRecord()))
-                .setServesLoadedRows(context.state().restores.getRecord().getServesLoadedRows())
-                .setScrubRequestCount(context.state().getScrubRequestCount())
-                .setClusterVersion(topology.getClusterVersion())
-                .setChunkCount(topology.getChunkCount())
                 .setInitialChunks(topology.getShards(shard).getInitialChunks());
-        if (context.state().backups.getRowVersioning().getVersion() > 0) {
-            directive.setRowVersioning(context.state().backups.getRowVersioning());
-        }
-        RestoreRecord restore = context.state().restores.getRecord();
-        if (Restores.isUnfinished(restore)) {
-            directive.setRestore(restore);
-        } else if (restore.getVersion() > 0) {
-            directive.getRestoreBuilder().setVersion(restore.getVersion()).setState(restore.getState());
-        }
-        context.state().loads.findDirective().ifPresent(directive::setLoad);
         if (Topologies.getClusterVersion(topology) >= VersionRange.VERSION_9) {
             directive.setOwnershipDigest(context.state().map.getDigest(shard));
         }

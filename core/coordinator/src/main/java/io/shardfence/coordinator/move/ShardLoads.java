@@ -8,12 +8,15 @@ import io.shardfence.coordinator.state.Copy;
 import io.shardfence.coordinator.state.Membership;
 import io.shardfence.protocol.wire.OpenMove;
 import io.shardfence.protocol.wire.ShardInfo;
+import io.shardfence.protocol.wire.ShardShares;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.IntSets;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +37,7 @@ public final class ShardLoads {
     private final GrowthMonitor growth;
     private double[] weights = {};
     private boolean awaitsWeights = true;
-    private Set<Integer> shardsAwaitingReplicas = Set.of();
+    private IntSet shardsAwaitingReplicas = IntSets.emptySet();
     private long roomExpectedUntilMs = Long.MIN_VALUE;
     private boolean hasReplicaBacklog;
     private boolean hasUnevenServer;
@@ -57,14 +60,24 @@ public final class ShardLoads {
     public ShardLoads(LeaderContext context) {
         this.context = context;
         growth = new GrowthMonitor(context);
+        // The first plan of a term takes up to half a second among 4,000 shards.
+        ShardShares inherited = context.reports().getShares();
+        if (inherited.getTopologyVersion() == context.state().getTopology().getVersion()) {
+            setShares(inherited);
+        }
     }
 
-    /** Takes the weights of the final placement, or null while that is unknown. {@code movingShards} have yet to get there, and {@code dueShards} wait only for their turn. */
-    public void setWeights(double @Nullable [] finalWeights, Set<Integer> movingShards, Set<Integer> dueShards) {
-        hasReplicaBacklog = !movingShards.isEmpty();
-        awaitsWeights = finalWeights == null;
-        weights = finalWeights == null ? weights : finalWeights;
-        shardsAwaitingReplicas = dueShards;
+    /** Takes the result of a plan of the placement. The last known weights stay while the final placement is unknown. */
+    public void setShares(ShardShares shares) {
+        context.reports().setShares(shares);
+        hasReplicaBacklog = shares.getHasReplicaBacklog();
+        awaitsWeights = shares.getTopologyVersion() == 0;
+        if (!awaitsWeights) {
+            weights = shares.getWeightsList().stream()
+                    .mapToDouble(Double::doubleValue)
+                    .toArray();
+        }
+        shardsAwaitingReplicas = new IntRBTreeSet(shares.getDueShardsList());
     }
 
     /** Returns whether a replica of the shard is about to move, which would copy each chunk that arrives now a second time. */

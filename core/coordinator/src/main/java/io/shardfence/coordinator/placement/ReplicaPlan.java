@@ -4,9 +4,11 @@ import io.shardfence.coordinator.context.ServerStates;
 import io.shardfence.coordinator.space.DiskSpace;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.ShardInfo;
+import io.shardfence.protocol.wire.ShardShares;
 import io.shardfence.protocol.wire.Topology;
 import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,7 +40,9 @@ final class ReplicaPlan {
     private final ReplicaPlanner planner;
     private final Int2IntLinkedOpenHashMap newReplicaCounts = new Int2IntLinkedOpenHashMap();
     private final List<ShardInfo> changes = new ArrayList<>();
+    /** Their optional moves wait for neither room nor chunk moves. */
     private final Set<Integer> dueShards = new TreeSet<>();
+
     private final Backlog backlog;
     private double @Nullable [] weights;
     private boolean hasQueuedChange;
@@ -103,18 +107,20 @@ final class ReplicaPlan {
         return changes;
     }
 
-    /** Returns the shards whose optional moves wait for neither room nor chunk moves. */
-    Set<Integer> getDueShards() {
-        return dueShards;
-    }
-
     Backlog getBacklog() {
         return backlog;
     }
 
-    /** Returns the shards' weights in the final placement, or null if the plan has required changes, after which the next one finds it. */
-    double @Nullable [] getWeights() {
-        return weights;
+    /** Returns the shards' shares in the final placement. A plan with required changes leaves that to the next one. */
+    ShardShares createShares() {
+        ShardShares.Builder shares = ShardShares.newBuilder()
+                .setTopologyVersion(weights == null ? 0 : inputs.topologyVersion())
+                .setHasReplicaBacklog(!backlog.targetsByShard().isEmpty())
+                .addAllDueShards(dueShards);
+        if (weights != null && Arrays.stream(weights).anyMatch(weight -> weight != 1)) {
+            Arrays.stream(weights).forEach(shares::addWeights);
+        }
+        return shares.build();
     }
 
     /** Returns whether the changes only improve the spread or the evenness. */

@@ -15,6 +15,7 @@ import io.shardfence.protocol.wire.DiskSize;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.ShardInfo;
+import io.shardfence.protocol.wire.ShardShares;
 import io.shardfence.protocol.wire.Topology;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
@@ -22,7 +23,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -309,7 +309,7 @@ public final class ReplicaRepair {
                 && context.timers().getElapsedMs(SETTLING_RECORD) < MAX_SETTLING_WAIT_MS) {
             expiryMs = context.getNowMs() + PLAN_LIFETIME_MS;
             postponedInputs = plan.getInputs();
-            loads.setWeights(null, Set.of(), Set.of());
+            loads.setShares(ShardShares.getDefaultInstance());
             return;
         }
         if (hasNewDraft) {
@@ -327,7 +327,7 @@ public final class ReplicaRepair {
                         || !plan.getChanges().isEmpty()
                 ? context.getNowMs() + PLAN_LIFETIME_MS
                 : Long.MAX_VALUE;
-        loads.setWeights(plan.getWeights(), plan.getBacklog().targetsByShard().keySet(), plan.getDueShards());
+        loads.setShares(plan.createShares());
     }
 
     /** Finds a server that has just appeared, as others may be about to, or whose loss is about to be decided. */

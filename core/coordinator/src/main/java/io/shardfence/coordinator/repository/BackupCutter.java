@@ -155,7 +155,7 @@ final class BackupCutter {
         int shardCount = context.state().getTopology().getShardsCount();
         DriverRecord.Builder record = records.editRecord(ROW_VERSION_RECORD);
         int shard = (int) record.getNumber();
-        while (shard < shardCount && context.hasAcceptedDirective(shard, timeUs)) {
+        while (shard < shardCount && context.hasAcceptedSettings(shard, timeUs)) {
             shard++;
         }
         records.putRecord(record.setNumber(shard));

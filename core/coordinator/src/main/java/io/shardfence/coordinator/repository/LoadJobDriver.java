@@ -128,7 +128,7 @@ final class LoadJobDriver implements RepositoryJobDriver {
         OptionalInt fencedShard = IntStream.range(0, shardCount)
                 .filter(shard -> job.getRecord().getCommand().hasRestore()
                         && ownsChunks(shard)
-                        && !context.hasAcceptedDirective(shard, job.getRecord().getCommitTimeUs()))
+                        && !context.hasAcceptedSettings(shard, job.getRecord().getCommitTimeUs()))
                 .findFirst();
         if (fencedShard.isPresent() && records.getElapsedMs(FENCE_RECORD) < getStallTimeoutMs()) {
             job.setWaitReason("shard " + fencedShard.getAsInt() + " to lift its fence");

@@ -1,6 +1,7 @@
 package io.shardfence.coordinator.state;
 
 import io.shardfence.protocol.wire.CoordinatorCheckpoint;
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -30,6 +31,9 @@ public final class CopyTable {
     private final Int2ObjectLinkedOpenHashMap<Set<Copy>> committedByRecipient = new Int2ObjectLinkedOpenHashMap<>();
     private final Map<String, Set<Copy>> copiesByJob = new LinkedHashMap<>();
     private final Map<String, Integer> slotCountsByJob = new LinkedHashMap<>();
+    /** By shard. It is not checkpointed, because without it a new leader only acts up to a second later. */
+    private final Int2LongLinkedOpenHashMap cancellationTimesUs = new Int2LongLinkedOpenHashMap();
+
     private int slotCount;
     private int balancerCopyCount;
     private long lastCopyId;
@@ -74,6 +78,11 @@ public final class CopyTable {
 
     public int getSlotCount(String job) {
         return slotCountsByJob.getOrDefault(job, 0);
+    }
+
+    /** Returns the cluster time at which a copy of {@code shard} last ended without a commit, or 0 if this process has applied none. */
+    public long getCancellationTimeUs(int shard) {
+        return cancellationTimesUs.get(shard);
     }
 
     public @Nullable Copy findCommittedMove(long moveId) {
@@ -155,6 +164,10 @@ public final class CopyTable {
     void remove(Copy copy) {
         if (copy.moveId != 0) {
             decisions.recordDecision();
+        }
+        if (copy.started && !copy.isCommitted()) {
+            cancellationTimesUs.put(copy.getDonor(), context.timeUs);
+            cancellationTimesUs.put(copy.getRecipient(), context.timeUs);
         }
         unindexMove(copy);
         copies.remove(copy.getId());

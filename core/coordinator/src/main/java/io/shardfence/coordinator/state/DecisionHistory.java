@@ -1,23 +1,29 @@
 package io.shardfence.coordinator.state;
 
 import io.shardfence.protocol.Decisions;
+import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.wire.CoordinatorCheckpoint;
 import io.shardfence.protocol.wire.Decision;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The last {@link Decision} of every leadership. Decisions are the changes of a move, of the placement and of a restore,
  * and every stop, start and abort. See journal/decisions/rollback-guard.md.
  */
 public final class DecisionHistory {
-    /** Every leader sends every shard a list, so a shard rarely lags by more leaderships. */
+    /** A list is built from the shard's last report, which rarely lags by more leaderships. */
     private static final int RECENT_COUNT = 3;
 
     private final KeyValueStore store;
     private final List<Decision> recent;
+    /** By leadership id. An idle shard reports the same old decision every second. */
+    private final Long2ObjectLinkedOpenHashMap<Decision> cachedDecisions = new Long2ObjectLinkedOpenHashMap<>();
+
     private Decision entry = Decision.getDefaultInstance();
 
     DecisionHistory(KeyValueStore store, CoordinatorCheckpoint checkpoint) {
@@ -43,16 +49,37 @@ public final class DecisionHistory {
     public List<Decision> listDecisions(Decision reported) {
         List<Decision> decisions = new ArrayList<>(recent);
         if (!Decisions.includes(recent, reported)) {
-            byte[] stored = store.get(StoreKeys.DECISION.createKey(reported.getLeadershipId()));
+            Decision stored = findStoredDecision(reported.getLeadershipId());
             if (stored != null) {
-                decisions.add(Protos.parse(Decision.parser(), stored));
+                decisions.add(stored);
             }
         }
         return decisions;
     }
 
     public boolean contains(Decision decision) {
-        return Decisions.includes(listDecisions(decision), decision);
+        if (Decisions.includes(recent, decision)) {
+            return true;
+        }
+        Decision stored = findStoredDecision(decision.getLeadershipId());
+        return stored != null && stored.getIndex() >= decision.getIndex();
+    }
+
+    private @Nullable Decision findStoredDecision(long leadershipId) {
+        Decision decision = cachedDecisions.getAndMoveToLast(leadershipId);
+        if (decision != null) {
+            return decision;
+        }
+        byte[] stored = store.get(StoreKeys.DECISION.createKey(leadershipId));
+        if (stored == null) {
+            return null;
+        }
+        if (cachedDecisions.size() >= Limits.MAX_SHARD_COUNT) {
+            cachedDecisions.removeFirst();
+        }
+        decision = Protos.parse(Decision.parser(), stored);
+        cachedDecisions.put(leadershipId, decision);
+        return decision;
     }
 
     /** Returns that of the entry that is being applied. */
@@ -81,6 +108,7 @@ public final class DecisionHistory {
             if (recent.size() > RECENT_COUNT) {
                 Decision oldest = recent.remove(RECENT_COUNT);
                 store.put(StoreKeys.DECISION.createKey(oldest.getLeadershipId()), oldest.toByteArray());
+                cachedDecisions.remove(oldest.getLeadershipId());
             }
         }
         return entry;

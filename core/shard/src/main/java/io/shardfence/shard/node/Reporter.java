@@ -149,7 +149,9 @@ final class Reporter {
             } else if (replica.isMembershipPaused()) {
                 builder.setPausedTopologyVersion(targetTopologyVersion).addAllConvergedVoters(replica.getVoters());
             }
-        } else if (state.isInitialized()) {
+        } else if (state.isInitialized() && !state.doubtsOwnership()) {
+            // A shard without a copy may have the fence of a former leader, and one with a doubt must reach the present
+            // one.
             coordinators = listCoordinatorLeaders();
         }
         if (isPeriodic && builder.getCopiesCount() == 0) {
@@ -190,6 +192,9 @@ final class Reporter {
                 .setByteCount(state.getByteCount());
         if (state.isInitialized()) {
             builder.setOwnershipDigest(state.getOwnership().getDigest(state.getSpace()));
+        }
+        if (state.getFence().hasSettingsDigest()) {
+            builder.setSettingsDigest(state.getFence().getSettingsDigest());
         }
         builder.addAllIncompletePositions(
                 state.getIncompletePositions(server.env().scheduler().getWallTimeUs()));
