@@ -1,5 +1,6 @@
 package io.shardfence.coordinator;
 
+import io.shardfence.protocol.wire.RaftRelay;
 import com.google.protobuf.ByteString;
 import io.shardfence.coordinator.request.LocalReplica;
 import io.shardfence.protocol.Groups;
@@ -69,6 +70,11 @@ final class UninitializedGroup {
         }
         checkPeerHistory(peer);
         return !isMember();
+    }
+
+    /** As {@link #admitsBatch}. The members of such a group recover only over direct links, whose handshakes would show a history. */
+    boolean admitsRelay(RaftRelay relay) {
+        return relay.getSource().getHistoryId() == 0 ? !assertsOwnLog(relay.getMessage()) : !isMember();
     }
 
     /** A replica that has discarded its log must not learn it again from a member that has not met the history yet. */

@@ -1,5 +1,6 @@
 package io.shardfence.protocol;
 
+import io.shardfence.protocol.wire.RelaySource;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.Envelope;
@@ -98,8 +99,7 @@ public final class Verification {
      * is of a discarded history, or this node has missed its addition. Only in the second case can it be verified, or be named by a
      * member.
      */
-    private boolean admitsPeer(int peer) {
-        HistoryStatus status = peerStatuses.getOrDefault(peer, HistoryStatus.getDefaultInstance());
+    private boolean admitsPeer(int peer, HistoryStatus status) {
         if (history.getId() == 0 || status.getVerified() || isInTopology(peer, status.getJoinId())) {
             return true;
         }
@@ -116,6 +116,23 @@ public final class Verification {
             unknownPeers.add(identity);
         }
         return false;
+    }
+
+    public RelaySource describeRelaySource() {
+        return RelaySource.newBuilder()
+                .setNode(env.nodeId())
+                .setJoinId(history.getJoinId())
+                .setHistoryId(history.getId())
+                .build();
+    }
+
+    /** Applies the checks of the handshake and of {@link #filterMessage} to the {@code source} of a relayed Raft message. */
+    public boolean admitsRelaySource(RelaySource source) {
+        return Histories.areCompatible(history.getId(), source.getHistoryId())
+                && !lostNoticeTimesMs.containsKey(source.getNode())
+                && admitsPeer(
+                        source.getNode(),
+                        HistoryStatus.newBuilder().setJoinId(source.getJoinId()).build());
     }
 
     /** Handles the messages of this class, and returns whether the node must handle {@code message}. For a relay, {@code peer} is the last hop. */
@@ -140,7 +157,7 @@ public final class Verification {
                 true;
             // Empty coordinators are in no topology yet.
             case RECOVERY -> peer > 0;
-            default -> admitsPeer(peer);
+            default -> admitsPeer(peer, peerStatuses.getOrDefault(peer, HistoryStatus.getDefaultInstance()));
         };
     }
 

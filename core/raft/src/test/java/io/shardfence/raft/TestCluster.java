@@ -34,6 +34,7 @@ final class TestCluster implements Tracer {
     final Map<Integer, TestNode> nodes = new TreeMap<>();
     final Map<RaftProbe, Integer> probeCounts = new EnumMap<>(RaftProbe.class);
     int preferredLeader;
+    boolean relaysRecoveries;
     ByteString rollbackCommand = ByteString.EMPTY;
     List<Integer> witnessCandidates = List.of();
 

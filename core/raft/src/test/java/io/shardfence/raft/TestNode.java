@@ -1,5 +1,7 @@
 package io.shardfence.raft;
 
+import java.util.function.IntPredicate;
+import io.shardfence.protocol.wire.RelaySource;
 import com.google.protobuf.ByteString;
 import io.shardfence.fakes.FakeDamagedStores;
 import io.shardfence.fakes.FakeDisk;
@@ -42,6 +44,15 @@ final class TestNode implements Endpoint, StateMachine.Factory {
         port.addEndpoint(this);
         host = new RaftHost(port.createEnvironment(cluster), logStore, stateStore, this, cluster.options);
         host.setWitnessCandidates(group -> cluster.witnessCandidates);
+        if (cluster.relaysRecoveries) {
+            enableRelay(source -> true);
+        }
+    }
+
+    void enableRelay(IntPredicate admitsSource) {
+        host.enableRecoveryRelay(
+                () -> RelaySource.newBuilder().setNode(id).build(),
+                relay -> admitsSource.test(relay.getSource().getNode()));
     }
 
     void enableStoreReplacement() {

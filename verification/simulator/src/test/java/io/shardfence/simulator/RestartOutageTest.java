@@ -27,9 +27,7 @@ class RestartOutageTest extends OutageScenario {
 
         script.restartNodes(cluster.getAllNodes());
 
-        long rowCount = countReadableRows();
-        KnownBugs.expectFailure(
-                "known-28", () -> assertThat(rowCount).as(this::describeNodes).isEqualTo(KEY_COUNT));
+        assertThat(countReadableRows()).as(this::describeNodes).isEqualTo(KEY_COUNT);
         cluster.getNetwork().unblockAllLinks();
         assertThat(countReadableRows()).isEqualTo(KEY_COUNT);
     }

@@ -56,6 +56,7 @@ public final class HostContext implements LogHost {
     public final ShutdownTokens tokens;
     public final LostNodes lostNodes;
     public final WitnessStore witnessStore = new WitnessStore(this);
+    public final RecoveryRelay relay = new RecoveryRelay(this);
 
     /** The start id in the last reply of each commit witness. */
     public final Map<Integer, Long> witnessStartIds = new TreeMap<>();

@@ -1,5 +1,6 @@
 package io.shardfence.raft.context;
 
+import io.shardfence.protocol.wire.RaftRelay;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.RaftBatch;
@@ -29,7 +30,18 @@ public final class Outbox {
         Destination destination = new Destination(peer, lane);
         Batch batch = getBatch(destination);
         batch.builder.addMessages(message);
-        batch.byteCount += message.getSerializedSize();
+        sendIfFull(destination, batch, message.getSerializedSize());
+    }
+
+    void addRelay(int peer, RaftRelay relay) {
+        Destination destination = new Destination(peer, Lane.CONTROL);
+        Batch batch = getBatch(destination);
+        batch.builder.addRelays(relay);
+        sendIfFull(destination, batch, relay.getSerializedSize());
+    }
+
+    private void sendIfFull(Destination destination, Batch batch, int addedByteCount) {
+        batch.byteCount += addedByteCount;
         if (batch.byteCount >= MAX_BATCH_BYTES) {
             batches.remove(destination);
             send(destination, batch);

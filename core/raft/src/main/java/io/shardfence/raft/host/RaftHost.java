@@ -1,5 +1,8 @@
 package io.shardfence.raft.host;
 
+import io.shardfence.protocol.wire.RaftRelay;
+import io.shardfence.protocol.wire.RelaySource;
+import java.util.function.Predicate;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.env.DamagedStores;
@@ -250,6 +253,11 @@ public final class RaftHost {
         host.soleVoter.setEvidence(evidence);
     }
 
+    /** Lets recoveries pass a cut link. {@code admitsRelay} must refuse each message that the owner would drop if it came directly. */
+    public void enableRecoveryRelay(Supplier<RelaySource> ownIdentity, Predicate<RaftRelay> admitsRelay) {
+        host.relay.enable(ownIdentity, admitsRelay);
+    }
+
     /** Every batch that is sent from now on carries {@code joinId}. Only the receiver's owner reads it. */
     public void setJoinId(long joinId) {
         host.outbox.setJoinId(joinId);
@@ -302,6 +310,12 @@ public final class RaftHost {
                 group.dispatcher.dispatch(peer, message);
             } else if (message.hasFollowerCommitIndex()) {
                 host.outbox.add(peer, Lane.CONTROL, MessageDispatcher.createResignation(message));
+            }
+        }
+        for (RaftRelay relay : batch.getRelaysList()) {
+            RaftGroup group = replicas.get(relay.getMessage().getGroup());
+            if (host.relay.onRelay(relay) && group != null) {
+                group.dispatcher.dispatch(relay.getSource().getNode(), relay.getMessage());
             }
         }
     }

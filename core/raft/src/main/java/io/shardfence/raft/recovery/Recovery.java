@@ -1,5 +1,6 @@
 package io.shardfence.raft.recovery;
 
+import io.shardfence.protocol.wire.RaftMessage;
 import static io.shardfence.raft.recovery.RecoveryAnswers.getLatestMembership;
 import static io.shardfence.raft.recovery.RecoveryAnswers.getPosition;
 
@@ -380,9 +381,9 @@ public final class Recovery implements RecoveryProgress {
                 .setEmptyDisk(!group.getHardState().initialized);
         group.getKeptCommits().addOwnCommit(request);
         group.getConflicts().addEntries(request);
-        for (int node : nodes) {
-            group.send(node, Lane.CONTROL, group.createMessageWithIncarnations().setRecoveryRequest(request));
-        }
+        RaftMessage message =
+                group.createMessageWithIncarnations().setRecoveryRequest(request).build();
+        nodes.forEach(node -> host.relay.sendMessage(node, message, nodes));
         group.getWitnessQuorum()
                 .sendRequest(
                         WitnessQuorum.listWitnesses(answers.findBest().getMembershipsList()),

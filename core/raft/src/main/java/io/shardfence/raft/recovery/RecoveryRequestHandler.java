@@ -48,7 +48,8 @@ final class RecoveryRequestHandler {
         group.getConflicts().addComparison(request, reply);
         group.saveState(() -> {
             unansweredPeers.remove(peer);
-            group.send(peer, Lane.CONTROL, group.createMessageWithIncarnations().setRecoveryReply(reply));
+            host.relay.sendMessage(
+                    peer, group.createMessageWithIncarnations().setRecoveryReply(reply).build(), answers.getPresumedVoters());
         });
     }
 
