@@ -1,15 +1,38 @@
 # known-29: a shard with two running replicas stops when both commit witnesses fail
 
-**Open.**
+**Open.** On five machines, no safe fix keeps the promise about power cuts.
 
 **Found by** a model that checked the project's known limits on real processes.
 
 **How it shows.** With five servers, one replica dies, and the shard serves on for 8 s. Then both witnesses, which hold none of its rows, die together. Every row is `UNAVAILABLE`, and `stop` exits 75. With three servers and no witnesses, the same two replicas serve.
 
-**Cause.** Every commit, read and election needs all voters or one witness (`WitnessQuorum`), however long the third voter has been dead. For simultaneous failures that is necessary: two replicas cannot tell them from a partition in which the third recovers from the witnesses and one old disk.
+**Cause.** Every commit, read and election needs all voters or one witness (`WitnessQuorum`), however long the third voter has been dead.
 
-**Proposed fix,** not tried. While a voter is revoked and a witness still answers, commit a membership without witnesses, and add them again when the third replica is usable. That needs a check in `recovery.pml`. Meanwhile the shard would lose the witnesses' report of two old disks.
+## Why it cannot be fixed
+
+A, B and C have the replicas, and V and W are the other machines. C has been down for any length of time, in which the four others may agree on anything. At time t, B's disk is copied.
+
+| | History 1 | History 2 | History 3 |
+|---|---|---|---|
+| At t | V and W lose power. | All lose power. | V and W lose power. |
+| Then | A client writes x. | A stays off. B, C, V and W start. | A client writes x. All lose power. A stays off. C, V and W start, and B on the copy. |
+| Required | A and B acknowledge x. This is the fix. | The four serve. That is the promise that a shard resumes after a power cut which one machine does not survive. | No read misses an acknowledged x. Only one disk is old. |
+
+A and B cannot tell 3 from 1, so they acknowledge x. B, C, V and W cannot tell 3 from 2, because each has the disk of time t and hears only the others. So they serve, without x.
+The argument is about machines, so it includes coordinators that run on them.
+
+So a protocol keeps at most two of the three, whatever it does while C is down. This one gives up history 1. In it three of five machines are down, and the outage ends when any of them returns.
+In history 2 four of five run, the outage would end only with A, and `recover --trust-disks` would be a guess. `CommitWitnessTest.resumesWithALongDeadVoterAfterAPowerCutThatAnotherVoterDoesNotSurvive` keeps history 2.
+
+| Option | Gives up |
+|---|---|
+| Beside a revoked voter, the other two commit without a witness | Safety. It is the race `survivors-skip-witness` of `commit_witnesses.pml`. |
+| Drop the witnesses while a voter is revoked, as first proposed | History 2, even if B has not restarted: a revoked replica that returns needs both peers. Also the report of two old disks. A silent voter is revoked only after 2 minutes, and its repair begins after one. |
+| Log that A and B are a quorum, and that the witnesses replace neither for the other | History 2, but only if B has restarted. It is the least that a fix costs. Not built. |
+| A third witness on a sixth machine | Nothing of the three, but the same bug then takes three witnesses, and a power cut in history 2 needs all three back. Not built. |
+
+Witnesses that fail 5 s apart are replaced or dropped in time (`CommitWitnessFaultTest`).
 
 **Test.** `WitnessOutageTest.shardServesIfBothWitnessesFailLongAfterAReplica`, expected to fail.
 
-**Way out.** Start one of the three servers, or give them up with `recover --lost-nodes`.
+**Way out.** Start one of the three servers. Otherwise `recover --trust-disks` lets the two replicas go on, and `recover --lost-nodes` gives the three up.

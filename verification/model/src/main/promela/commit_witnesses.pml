@@ -9,6 +9,7 @@
 
 bool replacesWitnesses;   /* once: witness 2 replaces witnesses 0 and 1 */
 bool restartsWitness;     /* once: witness 0 starts on an old or empty disk */
+bool learnerIsWitness;    /* node 3, which is no voter at first, shares its disk with witness 0 */
 bool awaitsAllAnswers;    /* two disks may be old, and then all voters and witnesses answer in time, in that order */
 bool keepsDisks;          /* no disk is old */
 
@@ -23,6 +24,8 @@ mtype = {
   witness_start_ignored,        /* a witness counts although it has restarted since the voters were asked */
   proof_skips_witness,          /* a revocation or token is used without the answer of a witness */
   witness_change_is_not_joint,  /* a change of the witnesses commits without an old one */
+  voter_is_witness,             /* node 0 shares its disk with witness 0 */
+  survivors_skip_witness,       /* beside a revoked voter, the other two commit without a witness */
   three_voters_skip_witness     /* three of four voters commit without a witness */
 };
 
@@ -47,6 +50,7 @@ bool hasRestartedWitness;
 #define isWitnessed(n, voters) \
   ((votersOf(n) & ~(voters)) == 0 || hasOneOfEach(witnessAcks[n], replicas[n].log) \
    || (HAS_RACE(election_skips_witness) && replicas[n].role == candidate) \
+   || (HAS_RACE(survivors_skip_witness) && proof.restarts != 0 && (voters) == (votersOf(n) & ~BIT(proof.node))) \
    || (HAS_RACE(three_voters_skip_witness) && COUNT((voters) & votersOf(n)) >= 3))
 #define replacesAnswer(n) \
   (!awaitsAllAnswers && (hasAllWitnessAnswers(n) || (HAS_RACE(one_witness_replaces_answer) && witnessAnswers[n] != 0)) \
@@ -55,6 +59,8 @@ bool hasRestartedWitness;
   (isAtLeastAsNew(bestLog(n), witnessedLog[n]) && (!awaitsAllAnswers || hasAllWitnessAnswers(n)))
 #define revealsLaterStarts(n) (hasOneOfEach(witnessAnswers[n], bestLog(n)) || HAS_RACE(proof_skips_witness))
 #define allowsOldDisk(n) (!keepsDisks && ((wrongDisks & ~BIT(n)) == 0 || (awaitsAllAnswers && wrongDisks < BIT(NODES))))
+/* The learner is promoted only when it has ceased to be a witness. */
+#define allowsVoter(n) (!learnerIsWitness || (n == 3 && hasReplacement(committedEntry)))
 #define resetWitnessAcks(n) \
   witnessAcks[n] = 0; knownStarts[n] = (replicas[n].role == follower -> 0 : ALL_WITNESSES)
 #define resetWitnessAnswers(n) witnessAnswers[n] = 0; witnessedLog[n] = 0
@@ -121,7 +127,7 @@ inline AnswerAsWitness(n, w) {
   observeTerm(n, witnesses[w].term)
 }
 
-#define canRestartWitness (restartsWitness && !hasRestartedWitness && wrongDisks == 0)
+#define canRestartWitness (restartsWitness && !hasRestartedWitness && wrongDisks == 0 && (!HAS_RACE(voter_is_witness) || restartCount == 0))
 inline RestartWitness(losesRecord) {
   printf("STEP RestartWitness witness=0 is_empty=%d\n", losesRecord);
   hasRestartedWitness = true;
@@ -131,7 +137,11 @@ inline RestartWitness(losesRecord) {
   witnesses[0].log = 0;
   witnesses[0].knownRestarts = 0;
   FOR_EACH(each, NODES) { knownStarts[each] = knownStarts[each] & ~BIT(0) }
-  skip
+  if
+  :: learnerIsWitness -> RestartWithOldDisk(NODES - 1, 0)
+  :: HAS_RACE(voter_is_witness) -> RestartWithOldDisk(0, 0)
+  :: else
+  fi
 }
 
 inline ReplaceWitnesses(n) {

@@ -21,6 +21,7 @@
 #define isAllowedByWitnesses(n) true
 #define revealsLaterStarts(n) true
 #define allowsOldDisk(n) ((wrongDisks & ~BIT(n)) == 0)
+#define allowsVoter(n) true
 #define resetWitnessAcks(n) skip
 #define resetWitnessAnswers(n) skip
 #endif
@@ -548,7 +549,7 @@ proctype Pair(byte n; byte peer) {
   :: ACTION(replicas[peer].role == candidate && CONTAINS(votersOf(peer), n)
          && canGrant(n, replicas[peer].term, replicas[peer].log),
          Vote(n, peer, replicas[peer].term, true))
-  :: ACTION(canPropose(n) && changesMembership && COUNT(toggled(n, peer)) >= 3, Propose(n, toggled(n, peer)))
+  :: ACTION(canPropose(n) && changesMembership && COUNT(toggled(n, peer)) >= 3 && allowsVoter(peer), Propose(n, toggled(n, peer)))
   :: ACTION(canRevoke(n, peer), Revoke(n, peer))
   :: ACTION(canIssueTokenProof(n, peer), IssueTokenProof(n, peer))
   :: ACTION(canIssueProof(n, peer), IssueProof(n, peer))

@@ -26,7 +26,7 @@ class CommitWitnessTest {
     void formGroup() {
         cluster.witnessCandidates = List.of(4, 5, 6);
         cluster.bootstrapGroup(GROUP, List.of(1, 2, 3));
-        waitForWitnesses(4, 5);
+        cluster.waitForWitnesses(4, 5);
         cluster.commitCommands(5);
         cluster.scheduler.runFor(2_000);
         assertThat(cluster.waitForLeader().id).isEqualTo(1);
@@ -38,8 +38,8 @@ class CommitWitnessTest {
         cluster.startLoad(GROUP, 1);
         cluster.scheduler.runFor(100);
 
-        cutPower();
-        restartAllExcept(deadNode);
+        cluster.cutPower();
+        cluster.restartAllExcept(deadNode);
 
         cluster.commitCommands(1);
     }
@@ -50,9 +50,9 @@ class CommitWitnessTest {
         cluster.getMachine(1).proposeCommand(16);
         cluster.scheduler.runFor(1_500);
 
-        cutPower();
+        cluster.cutPower();
         stopDropping.run();
-        restartAllExcept(1);
+        cluster.restartAllExcept(1);
 
         cluster.commitCommands(1);
     }
@@ -64,9 +64,9 @@ class CommitWitnessTest {
                 ? new FakeDisk(cluster.scheduler)
                 : cluster.getNode(2).disk.copy();
         long commitIndex = commitWithoutThirdVoter();
-        cutPower();
+        cluster.cutPower();
         cluster.startNode(2, wrongDisk);
-        restartAllExcept(1);
+        cluster.restartAllExcept(1);
 
         assertThat(observeWait(2).getUnreachedWitnessIndex()).isEqualTo(commitIndex);
 
@@ -82,7 +82,7 @@ class CommitWitnessTest {
         cluster.crashNode(5);
         commitWithoutThirdVoter();
         assertThat(cluster.getNode(1).host.getCommitWitnesses(GROUP)).containsExactly(4, 5);
-        cutPower();
+        cluster.cutPower();
         cluster.startNode(2, oldDisk);
         List.of(3, 5, 6).forEach(cluster::restartNode);
 
@@ -108,7 +108,7 @@ class CommitWitnessTest {
         assertThat(cluster.getHistory(GROUP).getLastIndex()).isLessThan(changeIndex);
         assertThat(cluster.getReplica(1).state.commitIndex).isLessThan(changeIndex);
         stopDropping.run();
-        waitForWitnesses(5, 6);
+        cluster.waitForWitnesses(5, 6);
     }
 
     @Test
@@ -117,10 +117,10 @@ class CommitWitnessTest {
                 List.of(cluster.getNode(1).disk.copy(), cluster.getNode(2).disk.copy());
         long digest = cluster.getMachine(1).digest;
         long commitIndex = commitWithoutThirdVoter();
-        cutPower();
+        cluster.cutPower();
         cluster.startNode(1, oldDisks.get(0));
         cluster.startNode(2, oldDisks.get(1));
-        restartAllExcept(0);
+        cluster.restartAllExcept(0);
 
         WaitingReplica waiting = observeWait(3);
         assertThat(waiting.getUnreachedWitnessIndex()).isEqualTo(commitIndex);
@@ -130,8 +130,8 @@ class CommitWitnessTest {
         cluster.nodes.values().forEach(node -> node.host.trustDisks());
         cluster.commitCommands(1);
 
-        cutPower();
-        restartAllExcept(1);
+        cluster.cutPower();
+        cluster.restartAllExcept(1);
         cluster.commitCommands(1);
     }
 
@@ -141,11 +141,11 @@ class CommitWitnessTest {
                 List.of(cluster.getNode(1).disk.copy(), cluster.getNode(2).disk.copy());
         Runnable stopDropping = cluster.dropMessages((sender, receiver, message) -> message.hasWitnessRequest());
         cluster.commitCommands(5);
-        cutPower();
+        cluster.cutPower();
         stopDropping.run();
         cluster.startNode(1, oldDisks.get(0));
         cluster.startNode(2, oldDisks.get(1));
-        restartAllExcept(0);
+        cluster.restartAllExcept(0);
         cluster.getNode(3).disk.stall(2_000);
 
         cluster.commitCommands(1);
@@ -164,8 +164,8 @@ class CommitWitnessTest {
         cluster.scheduler.runFor(OBSERVATION_MS);
 
         assertThat(cluster.waitForLeader().host.getCommitWitnesses(GROUP)).containsExactly(4, 5);
-        cutPower();
-        restartAllExcept(1);
+        cluster.cutPower();
+        cluster.restartAllExcept(1);
         cluster.commitCommands(1);
     }
 
@@ -213,10 +213,10 @@ class CommitWitnessTest {
     void replacesASilentWitnessBesideADeadVoterAndPrefersItWhenItReturns() {
         cluster.crashNode(3);
         cluster.crashNode(4);
-        waitForWitnesses(5, 6);
+        cluster.waitForWitnesses(5, 6);
 
         cluster.restartNode(4);
-        waitForWitnesses(4, 5);
+        cluster.waitForWitnesses(4, 5);
     }
 
     @Test
@@ -236,7 +236,7 @@ class CommitWitnessTest {
         cluster.setTargetVoters(GROUP, List.of(1, 2, 4));
         cluster.waitForTargetVoters();
 
-        waitForWitnesses(5, 6);
+        cluster.waitForWitnesses(5, 6);
         assertThat(MembershipTest.findMemberships(appends))
                 .isNotEmpty()
                 .noneMatch(membership ->
@@ -260,7 +260,7 @@ class CommitWitnessTest {
 
         List.of(1, 2).forEach(id -> cluster.getNode(id).host.trustDisks());
         cluster.commitCommands(1);
-        waitForWitnesses();
+        cluster.waitForWitnesses();
     }
 
     @Test
@@ -298,11 +298,24 @@ class CommitWitnessTest {
         cluster.restartNode(3);
         cluster.commitCommands(5);
 
-        cutPower();
+        cluster.cutPower();
         cluster.startNode(2, oldDisk);
         cluster.restartNode(1);
 
         assertThat(observeWait(2).getMissingNodesList()).containsExactly(3);
+    }
+
+    /** Any rule that let two replicas commit without both witnesses would make this shard wait. See journal/bugs/known-29.md. */
+    @Test
+    void resumesWithALongDeadVoterAfterAPowerCutThatAnotherVoterDoesNotSurvive() {
+        commitWithoutThirdVoter();
+        cluster.scheduler.runFor(OBSERVATION_MS);
+        cluster.commitCommands(5);
+
+        cluster.cutPower();
+        cluster.restartAllExcept(1);
+
+        cluster.commitCommands(1);
     }
 
     private boolean isSixthNodeAWitness() {
@@ -324,24 +337,5 @@ class CommitWitnessTest {
         cluster.scheduler.runFor(OBSERVATION_MS);
         assertThat(cluster.findLeader(GROUP)).isNull();
         return cluster.getNode(node).host.getWaitingReplicas().get(0);
-    }
-
-    private void cutPower() {
-        cluster.nodes.values().stream().filter(TestNode::isRunning).forEach(node -> node.process.powerOff());
-    }
-
-    private void restartAllExcept(int deadNode) {
-        List.copyOf(cluster.nodes.values()).stream()
-                .filter(node -> node.id != deadNode && node.process.isCrashed())
-                .forEach(node -> cluster.restartNode(node.id));
-    }
-
-    private void waitForWitnesses(Integer... expected) {
-        cluster.waitUntil(() -> {
-            TestNode leader = cluster.findLeader(GROUP);
-            return leader != null
-                    && leader.getReplica(GROUP).isMembershipCommitted()
-                    && leader.host.getCommitWitnesses(GROUP).equals(List.of(expected));
-        });
     }
 }

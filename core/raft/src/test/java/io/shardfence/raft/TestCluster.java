@@ -34,6 +34,8 @@ final class TestCluster implements Tracer {
     final Map<Integer, TestNode> nodes = new TreeMap<>();
     final Map<RaftProbe, Integer> probeCounts = new EnumMap<>(RaftProbe.class);
     int preferredLeader;
+    long targetVersion;
+    boolean isTargetPaused;
     boolean relaysRecoveries;
     ByteString rollbackCommand = ByteString.EMPTY;
     List<Integer> witnessCandidates = List.of();
@@ -134,7 +136,7 @@ final class TestCluster implements Tracer {
         targetVoters.put(group, voters);
         for (TestNode node : nodes.values()) {
             if (!node.process.isCrashed() && node.host.hasGroup(group)) {
-                node.getReplica(group).setTargetMembers(voters, preferredLeader);
+                node.getReplica(group).setTargetMembers(voters, preferredLeader, targetVersion, isTargetPaused);
             } else if (!node.process.isCrashed() && voters.contains(node.id)) {
                 node.host.joinGroup(group, previous);
             }
@@ -296,6 +298,25 @@ final class TestCluster implements Tracer {
         network.unblockAllLinks();
         startIdsByToken.clear();
         getHistory(GROUP).allowLossAfter(digest);
+    }
+
+    void cutPower() {
+        nodes.values().stream().filter(TestNode::isRunning).forEach(node -> node.process.powerOff());
+    }
+
+    void restartAllExcept(int deadNode) {
+        List.copyOf(nodes.values()).stream()
+                .filter(node -> node.id != deadNode && node.process.isCrashed())
+                .forEach(node -> restartNode(node.id));
+    }
+
+    void waitForWitnesses(Integer... expected) {
+        waitUntil(() -> {
+            TestNode leader = findLeader(GROUP);
+            return leader != null
+                    && leader.getReplica(GROUP).isMembershipCommitted()
+                    && leader.host.getCommitWitnesses(GROUP).equals(List.of(expected));
+        });
     }
 
     void waitForTargetVoters() {

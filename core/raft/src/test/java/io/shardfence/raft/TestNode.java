@@ -67,7 +67,7 @@ final class TestNode implements Endpoint, StateMachine.Factory {
         DigestMachine machine = new DigestMachine(id, store, replica, cluster.getHistory(group));
         machines.put(group, machine);
         replicas.put(group, (RaftGroup) replica);
-        replica.setTargetMembers(cluster.getTargetVoters(group), cluster.preferredLeader);
+        replica.setTargetMembers(cluster.getTargetVoters(group), cluster.preferredLeader, cluster.targetVersion, cluster.isTargetPaused);
         return machine;
     }
 

@@ -165,6 +165,10 @@ enum Bounds {
     DEEP_LAGGING_REPLICAS(REBUILD, "maxDiskLosses = 1; maxIndex = 3; maxCrashes = 0"),
     DEEP_RESTORED_VOLUMES(Specification.BRANCHES_WITH_THREE_NODES, "earlyNodes = 0"),
     DEEP_TWO_LATE_VOLUMES(Specification.BRANCHES_WITH_FIVE_NODES, "earlyNodes = 7; campaigners = 9; maxRestarts = 0"),
+    DEEP_LEARNER_AS_WITNESS(
+            Specification.COMMIT_WITNESSES_WITH_FOUR_NODES,
+            "maxTerm = 2; maxCampaigns = 1; maxRestarts = 0; campaigners = 8; changesMembership = true;"
+                    + " learnerIsWitness = true; restartsWitness = true; replacesWitnesses = true"),
     DEEP_SPLITS(Specification.SPLIT, "maxMoves = 3"),
     DEEP_FILES(TABLES, "missedFileCount = 1; crashCount = 1"),
     DEEP_STALE_TOPOLOGIES(MEMBERSHIP, "nodeCount = 5"),

@@ -70,6 +70,11 @@ public enum Race implements KnownRace {
             Bounds.WITNESSED_MEMBERSHIP,
             "CommittedEntrySurvives",
             "Three of four voters commit without a commit witness."),
+    VOTER_IS_WITNESS(Bounds.WITNESS_RESTART, "CommittedEntrySurvives", "A voter is also a commit witness."),
+    SURVIVORS_SKIP_WITNESS(
+            Bounds.WITNESSED_REVOCATION,
+            "OneLeaderPerTerm",
+            "Beside a revoked voter, the other two elect and commit without a commit witness."),
     PROOF_SKIPS_WITNESS(
             Bounds.WITNESSED_REVOCATION,
             "OneLeaderPerTerm",

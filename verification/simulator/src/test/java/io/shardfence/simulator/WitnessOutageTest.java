@@ -54,13 +54,8 @@ class WitnessOutageTest extends OutageScenario {
         script.restartNodes(
                 cluster.getAllNodes().stream().filter(SimulatedNode::isRunning).toList());
 
-        long rowCount = countReadableRows();
-        KnownBugs.expectFailure(
-                "replicas-4", () -> assertThat(rowCount).as(this::describeNodes).isEqualTo(KEY_COUNT));
-        script.listServers().stream()
-                .filter(SimulatedNode::isRunning)
-                .forEach(server -> server.getRaftHost().trustDisks());
-        assertThat(countReadableRows()).isEqualTo(KEY_COUNT);
+        assertThat(countReadableRows()).as(this::describeNodes).isEqualTo(KEY_COUNT);
+        assertThat(script.countLostWrites()).isZero();
     }
 
     /** The learner receives no entry, so the move cannot end before the hold pauses it. */

@@ -1,5 +1,6 @@
 package io.shardfence.raft.context;
 
+import io.shardfence.raft.WitnessRanking;
 import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.env.DiskUsage;
 import io.shardfence.protocol.env.Environment;
@@ -62,7 +63,7 @@ public final class HostContext implements LogHost {
     public final Map<Integer, Long> witnessStartIds = new TreeMap<>();
 
     /** See {@code RaftHost.setWitnessCandidates}. */
-    public IntFunction<List<Integer>> witnessCandidates = group -> List.of();
+    public WitnessRanking witnessCandidates = group -> List.of();
 
     private final long startTimeMs;
 

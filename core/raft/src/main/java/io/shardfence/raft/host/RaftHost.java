@@ -1,5 +1,6 @@
 package io.shardfence.raft.host;
 
+import io.shardfence.raft.WitnessRanking;
 import io.shardfence.protocol.wire.RaftRelay;
 import io.shardfence.protocol.wire.RelaySource;
 import java.util.function.Predicate;
@@ -155,9 +156,8 @@ public final class RaftHost {
         host.witnessStore.deleteRecords(group -> diskTrust.apply(group) != DiskTrust.UNPROVED);
     }
 
-    /** A leader makes the first two of {@code candidatesByGroup} that reply, and are no members, its group's commit witnesses. */
-    public void setWitnessCandidates(IntFunction<List<Integer>> candidatesByGroup) {
-        host.witnessCandidates = candidatesByGroup;
+    public void setWitnessCandidates(WitnessRanking ranking) {
+        host.witnessCandidates = ranking;
     }
 
     /** Returns the commit witnesses in the newest membership of the replica of {@code group}, which must exist. */

@@ -117,11 +117,10 @@ final class MembershipDriver {
     private void promoteLearner(List<Integer> voters, List<Integer> learners, List<Integer> leavingVoters) {
         learners.stream()
                 .filter(learner -> host.soleVoter.allowsPromotion(voters, learner))
-                // A node must not be a voter and a commit witness, because its disk would count twice.
-                .filter(learner -> !group.getWitnessQuorum().listWitnesses().contains(learner))
                 .filter(leader::hasAppliedMembership)
                 .filter(learner -> group.getApplier().allowsPromotion(learner, leavingVoters))
                 .findFirst()
+                .filter(leader.witnesses::prepareForPromotion)
                 .ifPresent(learner -> {
                     host.hitProbe(RaftProbe.LEARNER_PROMOTED);
                     List<Integer> newVoters = new ArrayList<>(voters);

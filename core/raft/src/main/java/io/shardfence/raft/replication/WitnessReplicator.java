@@ -38,6 +38,12 @@ public final class WitnessReplicator {
     /** The candidates that the last selection examined. The silent ones among them are preferred once they reply. */
     private final Set<Integer> examinedCandidates = new TreeSet<>();
 
+    /** Whether the last selection suits only the present voters, so that it must be replaced before a promotion. */
+    private boolean isSelectionTemporary;
+
+    /** The learner whose promotion waits for that replacement, or 0. */
+    private int readyLearner;
+
     private long sentIndex;
     private long sentReadSequence;
     private boolean isHedgeScheduled;
@@ -133,7 +139,7 @@ public final class WitnessReplicator {
         nodes.addAll(examinedCandidates);
         witnesses.keySet().retainAll(nodes);
         sendRequest(nodes);
-        if (!nodes.isEmpty() || !listCandidates().isEmpty()) {
+        if (!nodes.isEmpty() || !listCandidates().isEmpty() || !listTemporaryCandidates().isEmpty()) {
             // The next tick selects the witnesses again.
             group.requestFlush();
         }
@@ -178,12 +184,48 @@ public final class WitnessReplicator {
     /**
      * Returns the first two candidates that reply, or none if there are fewer: a silent witness helps no recovery, and
      * endangers commits. Returns null while a candidate has neither replied nor timed out.
+     *
+     * <p>Among five servers a replica move leaves one candidate, and a hold can pause it for hours. The learner then is the second
+     * witness. It counts toward no quorum, so its disk still counts once.
      */
     @Nullable
     List<Integer> selectWitnesses() {
         examinedCandidates.clear();
+        List<Integer> selected = selectResponsivePair(listCandidates());
+        boolean isTemporary = selected.isEmpty() && !checkPromotionPending();
+        if (isTemporary) {
+            selected = selectResponsivePair(listTemporaryCandidates());
+        }
+        if (!selected.stream().allMatch(node -> getWitness(node).hasReplied)) {
+            return null;
+        }
+        isSelectionTemporary = isTemporary && !selected.isEmpty();
+        return selected;
+    }
+
+    /** Returns whether the witnesses allow the promotion of {@code learner}. If not, the next selection replaces or drops them. */
+    boolean prepareForPromotion(int learner) {
+        readyLearner = learner;
+        // A node must not be a voter and a commit witness, because its disk would count twice.
+        return !isSelectionTemporary && !group.getWitnessQuorum().listWitnesses().contains(learner);
+    }
+
+    /** A learner stays ready while it applies the entry that drops the witnesses, because selecting them again would undo that entry. */
+    private boolean checkPromotionPending() {
+        Replicator replicator = leader.getReplicator(readyLearner);
+        if (replicator == null
+                || !replicator.isResponsive()
+                || replicator.getProgress().getLacksState()
+                || group.getVoters().contains(readyLearner)
+                || group.getTarget().paused()) {
+            readyLearner = 0;
+        }
+        return readyLearner != 0;
+    }
+
+    private List<Integer> selectResponsivePair(List<Integer> candidates) {
         List<Integer> selected = new ArrayList<>();
-        for (int node : listCandidates()) {
+        for (int node : candidates) {
             if (selected.size() < WitnessQuorum.WITNESS_COUNT) {
                 examinedCandidates.add(node);
                 if (!getWitness(node).hasReplied && !getWitness(node).isAwaited) {
@@ -198,17 +240,24 @@ public final class WitnessReplicator {
             return List.of();
         }
         selected.sort(null);
-        return selected.stream().allMatch(node -> getWitness(node).hasReplied) ? selected : null;
+        return selected;
     }
 
     private List<Integer> listCandidates() {
-        List<Integer> candidates = host.witnessCandidates.apply(group.getId());
-        if (candidates.isEmpty() || group.getVoters().size() < WitnessQuorum.MIN_VOTER_COUNT) {
-            return List.of();
-        }
         List<Integer> excluded = group.getMembers();
         excluded.addAll(group.getTarget().voters());
-        return candidates.stream().filter(node -> !excluded.contains(node)).toList();
+        return filterCandidates(host.witnessCandidates.getCandidates(group.getId()), excluded);
+    }
+
+    private List<Integer> listTemporaryCandidates() {
+        return filterCandidates(
+                host.witnessCandidates.getTemporaryCandidates(group.getId(), group.getVoters()), group.getVoters());
+    }
+
+    private List<Integer> filterCandidates(List<Integer> candidates, List<Integer> excluded) {
+        return candidates.isEmpty() || group.getVoters().size() < WitnessQuorum.MIN_VOTER_COUNT
+                ? List.of()
+                : candidates.stream().filter(node -> !excluded.contains(node)).toList();
     }
 
     private boolean awaitsWitness(long index, long readSequence) {

@@ -87,7 +87,7 @@ final class HostedShards implements StateMachine.Factory {
             return;
         }
         appliedTopology = topology;
-        raftHost.setWitnessCandidates(new WitnessCandidates(topology)::getCandidates);
+        raftHost.setWitnessCandidates(new WitnessCandidates(topology));
         for (ShardInfo info : topology.getShardsList()) {
             if (!isAssigned(info)) {
                 raftHost.removeGroupUnlessAddedAgain(info.getId(), topology.getVersion());

@@ -1,5 +1,7 @@
 package io.shardfence.shard.node;
 
+import java.util.LinkedHashMap;
+import io.shardfence.raft.WitnessRanking;
 import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
@@ -10,18 +12,19 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Function;
 
 /** Ranks the servers that may be a shard's commit witnesses. Its leader takes the first two that reply. */
-final class WitnessCandidates {
+final class WitnessCandidates implements WitnessRanking {
     /** Five replicas recover beside a dead one without witnesses, and fewer than three tolerate no wrong disk. */
     private static final int REPLICA_COUNT = 3;
 
     private static final int MAX_CANDIDATE_COUNT = 8;
 
     private final Topology topology;
-    private final Map<Integer, List<Integer>> candidatesByShard = new TreeMap<>();
+    private final Map<Placement, List<Integer>> candidatesByPlacement = new LinkedHashMap<>();
+
+    private record Placement(int shard, List<Integer> replicas) {}
 
     /** Every server ranks all others for each shard that it leads, after each change of the topology, so the counts are kept. */
     private static final class RankedServer implements Comparable<RankedServer> {
@@ -53,18 +56,27 @@ final class WitnessCandidates {
         this.topology = topology;
     }
 
-    List<Integer> getCandidates(int shard) {
+    @Override
+    public List<Integer> getCandidates(int shard) {
         return shard < topology.getShardsCount()
-                ? candidatesByShard.computeIfAbsent(shard, id -> rankCandidates(topology.getShards(id)))
+                ? getTemporaryCandidates(shard, topology.getShards(shard).getReplicasList())
                 : List.of();
     }
 
-    private List<Integer> rankCandidates(ShardInfo shard) {
+    @Override
+    public List<Integer> getTemporaryCandidates(int shard, List<Integer> voters) {
+        return shard < topology.getShardsCount()
+                ? candidatesByPlacement.computeIfAbsent(
+                        new Placement(shard, voters), unused -> rankCandidates(topology.getShards(shard), voters))
+                : List.of();
+    }
+
+    private List<Integer> rankCandidates(ShardInfo shard, List<Integer> replicaIds) {
         if (shard.getTargetReplicasCount() != REPLICA_COUNT) {
             return List.of();
         }
         List<NodeInfo> replicas = topology.getNodesList().stream()
-                .filter(node -> shard.getReplicasList().contains(node.getId()))
+                .filter(node -> replicaIds.contains(node.getId()))
                 .toList();
         // The shards of the same three servers get the same witnesses, so that their messages and syncs share batches.
         long seed = shard.getTargetReplicasList().stream()
@@ -74,7 +86,7 @@ final class WitnessCandidates {
         for (NodeInfo node : topology.getNodesList()) {
             if (node.getRole() == NodeRole.NODE_ROLE_SERVER
                     && !node.getLeaving()
-                    && !shard.getReplicasList().contains(node.getId())) {
+                    && !replicaIds.contains(node.getId())) {
                 RankedServer server = new RankedServer(node, seed);
                 replicas.forEach(server::countMember);
                 servers.add(server);

@@ -39,6 +39,19 @@ class WitnessCandidatesTest {
     }
 
     @Test
+    void temporaryCandidatesIncludeTheLearnerAndSpareTheZonesOfTheVoters() {
+        Topology.Builder topology = createTopology("abcdd", 4, 2, 3);
+        topology.getShardsBuilder(0).addReplicas(1);
+
+        assertThat(listCandidates(topology)).containsExactly(5);
+        assertThat(new WitnessCandidates(topology.build()).getTemporaryCandidates(0, List.of(1, 2, 3)))
+                .containsExactlyInAnyOrder(4, 5);
+        topology.getNodesBuilderList().subList(3, 5).forEach(node -> node.setZone("a"));
+        assertThat(new WitnessCandidates(topology.build()).getTemporaryCandidates(0, List.of(1, 2, 3)))
+                .hasSize(1);
+    }
+
+    @Test
     void omitsLeavingServersAndRanksThoseInMaintenanceLast() {
         Topology.Builder topology = createTopology("aaaaaaa", 1, 2, 3);
         topology.getNodesBuilder(3).setLeaving(true);
