@@ -1,6 +1,7 @@
 /*
  * A coordinator that was the only voter. The group grows, and it returns with its disk and cluster
  * file from before. Only servers reach it. With a replica count of 3, one server may miss the growth.
+ * AddLearner is the entry that lists the new coordinator as started. A disk that lists it only as added counts as one from before.
  * With hasPeer the group first has a second voter, which reaches it too, and has only the entries that needed both.
  */
 

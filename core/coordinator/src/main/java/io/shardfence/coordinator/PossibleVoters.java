@@ -31,6 +31,8 @@ final class PossibleVoters implements GrowthEvidence {
     private final Supplier<Topology> topology;
     private final BooleanSupplier areDecisionsWitnessed;
     private final Set<Integer> namedNodes;
+    /** The coordinators that have started, whatever the applied state says. */
+    private final Set<Integer> startedNodes = new TreeSet<>();
     /** By server, from its last heartbeat since this start. */
     private final Map<Integer, List<Integer>> savedCoordinators = new TreeMap<>();
 
@@ -49,6 +51,17 @@ final class PossibleVoters implements GrowthEvidence {
     boolean addNode(int coordinator) {
         ClusterState state = appliedState.get();
         return (state == null || !state.membership.wasAssigned(coordinator)) && namedNodes.add(coordinator);
+    }
+
+    /** As {@link #addNode}, for a {@code coordinator} that some topology lists as started, or that has a log. */
+    boolean addStartedNode(int coordinator) {
+        boolean isNewlyStarted = startedNodes.add(coordinator) && isUnstarted(coordinator);
+        return addNode(coordinator) || isNewlyStarted;
+    }
+
+    @Override
+    public boolean isUnstarted(int coordinator) {
+        return topology.get().getUnstartedCoordinatorsList().contains(coordinator);
     }
 
     void recordWitness(int server, List<Integer> coordinators) {
@@ -85,6 +98,7 @@ final class PossibleVoters implements GrowthEvidence {
         if (state != null) {
             nodes.removeIf(state.membership::wasAssigned);
             nodes.addAll(Membership.getMembers(state.getTopology(), NodeRole.NODE_ROLE_COORDINATOR));
+            nodes.removeIf(node -> isUnstarted(node) && !startedNodes.contains(node));
             state.getTopology().getLostNodesList().forEach(nodes::remove);
         }
         return nodes;

@@ -96,6 +96,13 @@ public final class Topologies {
                 .toList();
     }
 
+    /** Returns the coordinators that may be members of their group. */
+    public static List<Integer> listStartedCoordinators(Topology topology) {
+        return listCoordinators(topology).stream()
+                .filter(node -> !topology.getUnstartedCoordinatorsList().contains(node))
+                .toList();
+    }
+
     /** Returns no node if {@code shard} is newer than {@code topology}. */
     public static List<Integer> listReplicas(Topology topology, int shard) {
         return shard < topology.getShardsCount() ? topology.getShards(shard).getReplicasList() : List.of();
@@ -219,6 +226,7 @@ public final class Topologies {
                         && first.getShardsCount() == second.getShardsCount()
                         && listNodeIds(first).equals(listNodeIds(second))
                         && first.getLostNodesList().equals(second.getLostNodesList())
+                        && first.getUnstartedCoordinatorsList().equals(second.getUnstartedCoordinatorsList())
                         && IntStream.range(0, first.getShardsCount())
                                 .allMatch(shard -> haveSameReplicas(first.getShards(shard), second.getShards(shard))));
     }

@@ -11,6 +11,9 @@ public interface GrowthEvidence {
     /** Returns witnesses whose messages, with those received since this start, would name every such node. */
     List<Integer> listMissingWitnesses();
 
+    /** Returns whether the applied state says that {@code node} has never run. Such a node must not become a learner. */
+    boolean isUnstarted(int node);
+
     /** Returns whether enough witnesses know durably of {@code learner} for it to become the second voter. */
     boolean isAnnounced(int learner);
 }

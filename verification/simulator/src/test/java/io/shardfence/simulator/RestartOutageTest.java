@@ -65,11 +65,9 @@ class RestartOutageTest extends OutageScenario {
 
         script.restartNodes(cluster.getAllNodes());
 
-        long rowCount = countReadableRows();
-        KnownBugs.expectFailure(
-                "recovery-13",
-                () -> assertThat(rowCount).as(this::describeNodes).isEqualTo(KEY_COUNT));
-        cluster.getNode(1).getRaftHost().trustDisks();
-        assertThat(countReadableRows()).isEqualTo(KEY_COUNT);
+        assertThat(countReadableRows()).as(this::describeNodes).isEqualTo(KEY_COUNT);
+        requireOk(Commands.createNodeChange("remove", ChangeNodeCommand.newBuilder().setRemove(added.getName())));
+        script.simulation.waitUntil("the added node has left", () -> cluster.getTopology().getNodesCount() == 2);
+        assertThat(cluster.getTopology().getUnstartedCoordinatorsList()).isEmpty();
     }
 }

@@ -202,16 +202,20 @@ class SoleCoordinatorTest {
     }
 
     @Test
-    void trustEndsTheWaitForAnAddedCoordinatorThatNeverStarts() {
+    void trustEndsTheWaitForAnAddedCoordinatorThatFailsBeforeItsPromotion() {
         simulation.startCluster();
         var info = ClusterShape.createNode(3, NodeRole.NODE_ROLE_COORDINATOR);
         changeNode(
                 "add", ChangeNodeCommand.newBuilder().setNode(info.toBuilder().clearId()));
-        cluster.addNode(info);
+        cluster.addNode(info).start();
+        simulation.waitUntil(
+                "it is listed as started", () -> cluster.getTopology().getUnstartedCoordinatorsCount() == 0);
+        cluster.getNode(3).getProcess().crash();
         simulation.getScheduler().runFor(5_000);
         founder.getProcess().crash();
         founder.start();
         simulation.getScheduler().runFor(5_000);
+        assertThat(founder.getRaftHost().getElectionCount()).isZero();
 
         founder.getRaftHost().trustDisks();
 

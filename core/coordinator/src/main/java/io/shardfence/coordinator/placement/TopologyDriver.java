@@ -68,6 +68,10 @@ public final class TopologyDriver {
                 .filter(node -> context.state().jobs.listRemovals(node.getName()).stream()
                         .allMatch(job -> leftNames.containsAll(job.listRemovedServers())))
                 .forEach(node -> update.addRemovedNodes(node.getId()));
+        // Once the group has a second voter, another coordinator may lead, to which an added one need not send heartbeats.
+        topology.getUnstartedCoordinatorsList().stream()
+                .filter(node -> context.liveness().isAlive(node) || context.replica().getVoters().size() > 1)
+                .forEach(update::addStartedCoordinators);
         update.addAllDiskSizes(repair.planDiskSizes());
         if (isEmpty(update)) {
             update.addAllShards(repair.planChanges());
@@ -90,7 +94,7 @@ public final class TopologyDriver {
     }
 
     private static boolean isEmpty(UpdateTopology.Builder update) {
-        return update.getShardsCount() + update.getRemovedNodesCount() + update.getDiskSizesCount() == 0;
+        return update.getShardsCount() + update.getRemovedNodesCount() + update.getDiskSizesCount() + update.getStartedCoordinatorsCount() == 0;
     }
 
     private Optional<ShardInfo> completeChange(ShardInfo shard) {

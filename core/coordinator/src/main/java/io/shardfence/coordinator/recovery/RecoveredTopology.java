@@ -56,6 +56,7 @@ final class RecoveredTopology {
                 .setClusterVersion(Math.max(survey.clusterVersion(), own.getClusterVersion()))
                 .setLeadershipId(child.getId())
                 .clearLegacyPlacement()
+                .clearUnstartedCoordinators()
                 .clearNodes()
                 .addAllNodes(Stream.concat(coordinators.stream(), servers.stream())
                         .sorted(Comparator.comparingInt(NodeInfo::getId))

@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.state;
 
+import io.shardfence.protocol.env.VersionRange;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.ReplicaPlacement;
@@ -157,6 +158,11 @@ public final class Membership {
         topology.getNodesList().stream()
                 .filter(node -> !update.getRemovedNodesList().contains(node.getId()))
                 .forEach(next::addNodes);
+        next.clearUnstartedCoordinators();
+        topology.getUnstartedCoordinatorsList().stream()
+                .filter(node -> !update.getStartedCoordinatorsList().contains(node)
+                        && !update.getRemovedNodesList().contains(node))
+                .forEach(next::addUnstartedCoordinators);
         if (update.getDiskSizesCount() > 0) {
             next.clearDiskSizes().addAllDiskSizes(update.getDiskSizesList());
         }
@@ -225,6 +231,11 @@ public final class Membership {
             }
             next.addNodes(node.toBuilder().setId(++nodeId).setLeaving(false).clearMaintenanceEndTimeUs());
             outcome.setNodeId(lastNodeId + 1);
+            if (node.getRole() == NodeRole.NODE_ROLE_COORDINATOR
+                    && Topologies.listStartedCoordinators(topology).size() == 1
+                    && Topologies.getClusterVersion(topology) >= VersionRange.VERSION_9) {
+                next.addUnstartedCoordinators(nodeId);
+            }
         }
         Outcome refusal = NodeChanges.checkNodeCounts(next.build(), getReplicaCount());
         return refusal != null ? refusal : outcome.build();

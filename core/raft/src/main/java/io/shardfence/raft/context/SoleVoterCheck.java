@@ -52,6 +52,10 @@ public final class SoleVoterCheck {
                 && !latest.getNextVotersList().equals(nextVoters);
     }
 
+    public boolean allowsLearner(int node) {
+        return evidence == null || !evidence.isUnstarted(node);
+    }
+
     public boolean allowsPromotion(List<Integer> voters, int learner) {
         return evidence == null || !isSoleVoter(voters) || evidence.isAnnounced(learner);
     }

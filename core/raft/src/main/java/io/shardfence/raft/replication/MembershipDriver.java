@@ -92,7 +92,9 @@ final class MembershipDriver {
     }
 
     private void proposeNextChange(List<Integer> voters, List<Integer> targets) {
-        List<Integer> learners = subtractNodes(targets, voters);
+        List<Integer> learners = subtractNodes(targets, voters).stream()
+                .filter(host.soleVoter::allowsLearner)
+                .toList();
         List<Integer> presentLearners = group.getLog().memberships.getLatest().getLearnersList();
         if (!new TreeSet<>(learners).equals(new TreeSet<>(presentLearners))) {
             proposeMembership(voters, learners);

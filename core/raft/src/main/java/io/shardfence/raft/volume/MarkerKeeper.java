@@ -372,7 +372,7 @@ public final class MarkerKeeper {
                 .setRequestId(requestId)
                 .setJoinId(topology.get().getJoinIdsOrDefault(env.nodeId(), 0))
                 .setPlacementDecision(topology.get().getPlacementDecision())
-                .addAllCoordinators(Topologies.listCoordinators(topology.get()));
+                .addAllCoordinators(Topologies.listStartedCoordinators(topology.get()));
         if (marker != null) {
             report.setMarker(marker.toBuilder().clearTopology());
         }

@@ -64,7 +64,7 @@ final class ServerHeartbeats {
 
     /** Notes that {@code topology} is durable on this server. */
     void recordSavedTopology(Topology topology) {
-        savedCoordinators = Topologies.listCoordinators(topology);
+        savedCoordinators = Topologies.listStartedCoordinators(topology);
     }
 
     void recordCoordinatorHeartbeat(boolean isFromLeader) {
