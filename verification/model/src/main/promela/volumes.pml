@@ -14,7 +14,7 @@ bool restoresAll = false;
 
 mtype = {
   HistoryKeepsItsWrites, EarlierWriteSurvives, OnlyCommandDiscardsWrites, OneHistoryIsVerified, VolumeAwaitsCommand,
-  RestoredMajorityServes, CrashedNodeServes, ResumedSiteServes, OldDiskCatchesUp /* reachability goals */
+  RestoredMajorityServes, CrashedNodeServes, ResumedSiteServes, OldDiskCatchesUp, ColdStartReleasesServer /* reachability goals */
 };
 mtype = {
   marker_is_ignored,            /* a node that starts with a marker joins its groups at once */
@@ -204,9 +204,12 @@ inline Start(node) {
   phase[node] = (marker[node] == OUTDATED -> OLD : (marker[node] == NO_MARKER || HAS_RACE(marker_is_ignored) -> UNPROVED : PARKED))
 }
 
+#define runsUnmarked(node) (isRunning(node) && history[node] == PARENT && marker[node] != SNAPSHOT)
+#define hasRunningMajority(node) (window == CLOSED && runsUnmarked(NEXT(node)) && runsUnmarked(PREVIOUS(node)))
 #define mayDecide(node) \
   (hasLeader && isPeer(node, COORDINATOR) && \
-   (CONTAINS(verified, COORDINATOR) || history[COORDINATOR] == CHILD || isResumed || HAS_RACE(unverified_leader_releases)))
+   (CONTAINS(verified, COORDINATOR) || history[COORDINATOR] == CHILD || isResumed || hasRunningMajority(node) || \
+    HAS_RACE(unverified_leader_releases)))
 
 inline release(node, isOutdated) {
   rejoinedNodes = rejoinedNodes | (history[node] == PARENT -> BIT(node) : 0);
@@ -223,14 +226,15 @@ inline release(node, isOutdated) {
 
 inline ReceiveVerdict(node) {
   printf("STEP ReceiveVerdict node=%d\n", node);
+  markGoal(ColdStartReleasesServer, verified == 0 && !isResumed && history[node] == PARENT);
   release(node, !CONTAINS(unconfirmed, node))
 }
 
-/* The later coordinators are never verified, because no witness shard has them in its topology. */
+/* The later coordinators are never verified, because no witness shard has them in its topology. They must not spoil a majority of marked volumes. */
 inline ReceiveLaterVerdict(node) {
   printf("STEP ReceiveLaterVerdict node=%d\n", node);
-  release(node, true);
-  check(VolumeAwaitsCommand, false)
+  check(VolumeAwaitsCommand, runsUnmarked(NEXT(node)) && runsUnmarked(PREVIOUS(node)));
+  release(node, true)
 }
 
 inline AdoptChild(node) {
@@ -336,7 +340,7 @@ inline ResumeHistory() {
   :: ACTION(crashCount < maxCrashes && node == 0 && window != BEFORE && phase[node] != DOWN, Crash(node)) \
   :: ACTION(restoresAll && node == 0 && CONTAINS(verified & restoredNodes & rejoinedNodes, node), StopProcess(node)) \
   :: ACTION(phase[node] == PARKED && mayDecide(node), ReceiveVerdict(node)) \
-  :: ACTION(phase[node] == PARKED && history[node] == PARENT && hasLaterLeader && HAS_RACE(unverified_leader_releases), ReceiveLaterVerdict(node)) \
+  :: ACTION(phase[node] == PARKED && history[node] == PARENT && hasLaterLeader && (hasRunningMajority(node) || HAS_RACE(unverified_leader_releases)), ReceiveLaterVerdict(node)) \
   :: ACTION(phase[node] == PARKED && history[node] == PARENT && history[COORDINATOR] == CHILD && CONTAINS(verified, COORDINATOR), AdoptChild(node))
 
 byte index, visible;

@@ -52,6 +52,7 @@ enum Goal {
     RESTORED_MAJORITY_SERVES(Bounds.ALL_VOLUMES, "RestoredMajorityServes"),
     OLD_DISK_CATCHES_UP(Bounds.SERVER_VOLUMES, "OldDiskCatchesUp"),
     CRASHED_NODE_SERVES(Bounds.CRASH_IN_WINDOW, "CrashedNodeServes"),
+    COLD_START_RELEASES_SERVER(Bounds.CRASH_IN_WINDOW, "ColdStartReleasesServer"),
     RESUMED_SITE_SERVES(Bounds.CRASH_IN_WINDOW, "ResumedSiteServes"),
     BACKUP_SURVIVES_FAILOVER(Bounds.BACKUP_CUT, "BackupSurvivesFailover"),
     JOBS_FINISH_AFTER_FAILOVER(Bounds.REPOSITORY_JOBS, "JobsFinishAfterFailover"),

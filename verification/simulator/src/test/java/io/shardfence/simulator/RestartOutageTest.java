@@ -4,11 +4,9 @@ import static io.shardfence.simulator.LostNodesScript.KEY_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.fakes.Commands;
-import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
-import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.raft.RaftOptions;
 import io.shardfence.simulator.cluster.ClusterShape;
 import org.junit.jupiter.api.Test;
@@ -34,7 +32,7 @@ class RestartOutageTest extends OutageScenario {
 
     /** Seed 61,001,284 of release 0.7.0 ends in this state. */
     @Test
-    void resumeAfterAColdStartReleasesAServerWithTheMarkerOfAnEarlierWindow() {
+    void coldStartReleasesAServerWithTheMarkerOfAnEarlierWindow() {
         startCluster(ClusterShape.createStopped(3, 1, 4, 1, 4));
         requireOk(Commands.createVolumeStop("night-1"));
         cluster.getNode(6).getProcess().powerOff();
@@ -44,14 +42,8 @@ class RestartOutageTest extends OutageScenario {
         cluster.getScheduler().runFor(3_000);
 
         script.restartNodes(cluster.getAllNodes());
-        Outcome resume = runCommand(Commands.createHistoryResume("resume"));
 
-        long rowCount = countReadableRows();
-        KnownBugs.expectFailure(
-                "seed-61001284",
-                () -> assertThat(rowCount).as("%s%s", resume, describeNodes()).isEqualTo(KEY_COUNT));
-        getNodes(4, 5).forEach(server -> server.getRaftHost().trustDisks());
-        assertThat(countReadableRows()).isEqualTo(KEY_COUNT);
+        assertThat(countReadableRows()).as(this::describeNodes).isEqualTo(KEY_COUNT);
         script.waitUntilHealthy();
     }
 

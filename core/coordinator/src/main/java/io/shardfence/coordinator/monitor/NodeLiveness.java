@@ -119,6 +119,11 @@ public final class NodeLiveness {
         }
     }
 
+    /** Returns whether {@code node} is reachable, and has not been parked since its last heartbeat. */
+    public boolean runsReplicas(int node) {
+        return isReachable(node) && scheduler.getNowMs() >= entries.get(node).parkedUntilMs;
+    }
+
     public void onDisconnect(int node) {
         Entry entry = entries.get(node);
         if (entry != null) {

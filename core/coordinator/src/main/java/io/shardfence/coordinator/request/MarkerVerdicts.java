@@ -1,5 +1,11 @@
 package io.shardfence.coordinator.request;
 
+import io.shardfence.raft.Quorums;
+import io.shardfence.protocol.wire.Topology;
+import io.shardfence.protocol.Topologies;
+import io.shardfence.protocol.Groups;
+import java.util.function.IntPredicate;
+import java.util.List;
 import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.protocol.NodeHistory;
 import io.shardfence.protocol.VolumeRestores;
@@ -18,7 +24,8 @@ record MarkerVerdicts(
         NodeHistory history,
         Supplier<@Nullable LocalReplica> local,
         BooleanSupplier awaitsLoggedRestore,
-        BooleanSupplier hasResumeCommand) {
+        BooleanSupplier hasResumeCommand,
+        IntPredicate runsReplicas) {
 
     void onReport(int node, MarkerReport report) {
         LocalReplica replica = local.get();
@@ -72,7 +79,10 @@ record MarkerVerdicts(
             sendToNode(peer, node, MarkerVerdict.newBuilder().setVerdictId(report.getVerdictId()));
             return;
         }
-        if (!history.isVerified() && !isRestored && windowId != state.volumes.getResumedWindowId()) {
+        if (!history.isVerified()
+                && !isRestored
+                && windowId != state.volumes.getResumedWindowId()
+                && !(isClosedWindow(state, windowId) && areMajoritiesRunning(state.getTopology()))) {
             return;
         }
         boolean hasMissedWindow = !isStateCurrent && windowId > state.volumes.getWindowId();
@@ -83,6 +93,27 @@ record MarkerVerdicts(
                 .setOutdated(!hasMissedWindow && !isLeftOver && state.volumes.isOutdated(node, windowId))
                 .setOpen(hasMissedWindow || (state.volumes.isOpen() && state.volumes.getWindowId() == windowId));
         sendToNode(peer, node, verdict);
+    }
+
+    private static boolean isClosedWindow(ClusterState state, long windowId) {
+        return windowId < state.volumes.getWindowId()
+                || (windowId == state.volumes.getWindowId() && !state.volumes.isOpen());
+    }
+
+    /**
+     * The model's hasRunningMajority. After a cold start the verification needs these groups, and their recoveries need the parked
+     * node. A restore of volumes would have parked a majority of each group, so the verdict spoils no restore.
+     */
+    private boolean areMajoritiesRunning(Topology topology) {
+        long runningShardCount = topology.getWitnessShardsList().stream()
+                .filter(shard -> isMajorityRunning(Topologies.listReplicas(topology, shard)))
+                .count();
+        return runningShardCount >= Groups.getQuorumSize(topology.getWitnessShardsCount())
+                && isMajorityRunning(Topologies.listStartedCoordinators(topology));
+    }
+
+    private boolean isMajorityRunning(List<Integer> nodes) {
+        return Quorums.hasQuorum(nodes, runsReplicas);
     }
 
     private void sendToNode(int peer, int node, MarkerVerdict.Builder verdict) {

@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.request;
 
+import java.util.function.IntPredicate;
 import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.coordinator.state.Membership;
 import io.shardfence.coordinator.volume.VolumeRestorer;
@@ -71,7 +72,8 @@ public final class VolumeCommands {
             MarkerKeeper keeper,
             Supplier<Topology> topology,
             Supplier<@Nullable LocalReplica> local,
-            RequestRouter router) {
+            RequestRouter router,
+            IntPredicate runsReplicas) {
         this.env = env;
         this.history = history;
         this.keeper = keeper;
@@ -79,7 +81,7 @@ public final class VolumeCommands {
         this.local = local;
         this.router = router;
         startHistoryId = history.getId();
-        verdicts = new MarkerVerdicts(env, history, local, this::awaitsLoggedRestore, () -> hasResumeCommand);
+        verdicts = new MarkerVerdicts(env, history, local, this::awaitsLoggedRestore, () -> hasResumeCommand, runsReplicas);
     }
 
     public void start() {
