@@ -2,6 +2,7 @@ package io.shardfence.cli.membership;
 
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.admin.AdminException;
+import io.shardfence.cli.query.ClusterNodes;
 import io.shardfence.cli.query.WaitingGroups;
 import io.shardfence.cli.support.ChangeCommand;
 import io.shardfence.cli.support.ExitCodes;
@@ -15,8 +16,12 @@ import io.shardfence.protocol.wire.LostNodesReply;
 import io.shardfence.protocol.wire.RecoverCoordinatorsReply;
 import io.shardfence.protocol.wire.RecoverReply;
 import io.shardfence.protocol.wire.WaitingGroup;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -26,6 +31,9 @@ import picocli.CommandLine.Option;
 public final class RecoverCommand extends ChangeCommand {
     static final String WARNING = "If a waiting node's disk is old or empty, the writes, moves, stops and aborts that"
             + " only the missing nodes hold are lost, although they were acknowledged. If it kept its disk, nothing is lost.";
+
+    /** The coordinators may be down, and the nodes of the cluster file must then still be asked. */
+    private static final Duration TOPOLOGY_TIMEOUT = Duration.ofSeconds(5);
 
     @Option(names = "--trust-disks", description = "Confirm that the waiting nodes' disks are current.")
     private boolean trustDisks;
@@ -66,7 +74,10 @@ public final class RecoverCommand extends ChangeCommand {
             return ExitCodes.OK;
         }
         ClusterFile file = getClusterFile();
-        List<NodeEntry> nodes = nodeName == null ? file.nodes() : List.of(file.getNode(nodeName));
+        Map<String, NodeEntry> knownNodes = ClusterNodes.findKnownNodes(admin.withTimeout(TOPOLOGY_TIMEOUT), file);
+        Function<String, NodeEntry> getNode =
+                name -> Objects.requireNonNullElseGet(knownNodes.get(name), () -> file.getNode(name));
+        List<NodeEntry> nodes = nodeName == null ? List.copyOf(knownNodes.values()) : List.of(getNode.apply(nodeName));
         List<WaitingGroup> groups = WaitingGroups.findGroupsWithRetry(admin, nodes);
         if (!groups.isEmpty()) {
             getErr().println(WaitingGroups.describeGroups(groups));
@@ -81,7 +92,7 @@ public final class RecoverCommand extends ChangeCommand {
         List<String> recoveredNames = new ArrayList<>();
         for (String name : groups.stream().map(WaitingGroup::getNode).distinct().toList()) {
             try {
-                result.mergeFrom(admin.trustDisks(file.getNode(name)));
+                result.mergeFrom(admin.trustDisks(getNode.apply(name)));
             } catch (AdminException e) {
                 // One node's refusal is not the command's, once that has taken effect on another.
                 throw recoveredNames.isEmpty()

@@ -40,6 +40,8 @@ public final class WaitingGroups {
         return replies.stream()
                 .flatMap(reply -> reply.getWaitingGroupsList().stream())
                 .filter(group -> group.getMissingNodesCount() > 0)
+                // A replaced node of the cluster file may have the address of its successor.
+                .distinct()
                 .toList();
     }
 

@@ -2,6 +2,7 @@ package io.shardfence.cli.user;
 
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.admin.AdminException;
+import io.shardfence.cli.query.ClusterNodes;
 import io.shardfence.cli.support.ClusterCommand;
 import io.shardfence.cli.support.CommandGroup;
 import io.shardfence.cli.support.ExitCodes;
@@ -42,7 +43,7 @@ public final class CredentialsCommand extends CommandGroup {
             }
             AdminClient nodeAdmin = hasTimeoutOption() ? admin : admin.withTimeout(DEFAULT_NODE_TIMEOUT);
             List<NodeResult> results = NodeCalls.callNodes(
-                    NodeCalls.listNodes(nodeAdmin, getClusterFile()), node -> reloadNode(nodeAdmin, node));
+                    ClusterNodes.listNodes(nodeAdmin, getClusterFile()), node -> reloadNode(nodeAdmin, node));
             List<NodeResult> failures =
                     results.stream().filter(result -> result.reply() == null).toList();
             if (!failures.isEmpty()) {

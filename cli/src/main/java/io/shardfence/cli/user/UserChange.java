@@ -2,6 +2,7 @@ package io.shardfence.cli.user;
 
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.admin.AdminException;
+import io.shardfence.cli.query.ClusterNodes;
 import io.shardfence.cli.support.ChangeCommand;
 import io.shardfence.config.NodeEntry;
 import io.shardfence.protocol.Users;
@@ -42,7 +43,7 @@ abstract class UserChange extends ChangeCommand {
             AdminClient nodeAdmin = admin.withTimeout(NODE_TIMEOUT);
             long version = reply.getOutcome().getTopologyVersion();
             List<String> behindNames = NodeCalls.callNodes(
-                            NodeCalls.listNodes(nodeAdmin, getClusterFile()),
+                            ClusterNodes.listNodes(nodeAdmin, getClusterFile()),
                             node -> awaitVersion(nodeAdmin, node, version) ? "" : node.name())
                     .stream()
                     .filter(behindName -> !behindName.isEmpty())

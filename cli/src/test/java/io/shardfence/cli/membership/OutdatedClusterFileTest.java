@@ -10,7 +10,6 @@ import io.shardfence.cli.support.ExitCodes;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.ClusterFileBuilder;
 import io.shardfence.config.NodeEntry;
-import io.shardfence.fakes.KnownBugs;
 import io.shardfence.httpapi.Json;
 import io.shardfence.protocol.wire.NodeReply;
 import io.shardfence.protocol.wire.RecoverReply;
@@ -68,9 +67,8 @@ class OutdatedClusterFileTest {
 
         CliResult result = trustDisks(currentFile.withoutNode("server-2"));
 
-        KnownBugs.expectFailure(
-                "recovery-14",
-                () -> assertThat(result.exitCode()).as("%s", result).isEqualTo(ExitCodes.OK));
+        assertThat(result.exitCode()).as("%s", result).isEqualTo(ExitCodes.OK);
+        assertThat(result.out()).contains("Recovered 1 replica");
     }
 
     private void addNode(ClusterFileBuilder builder, NodeEntry.Role role) throws IOException {

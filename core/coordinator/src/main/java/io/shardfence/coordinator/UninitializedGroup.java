@@ -1,6 +1,5 @@
 package io.shardfence.coordinator;
 
-import io.shardfence.protocol.wire.RaftRelay;
 import com.google.protobuf.ByteString;
 import io.shardfence.coordinator.request.LocalReplica;
 import io.shardfence.protocol.Groups;
@@ -13,6 +12,7 @@ import io.shardfence.protocol.wire.CoordinatorAction;
 import io.shardfence.protocol.wire.CoordinatorEntry;
 import io.shardfence.protocol.wire.RaftBatch;
 import io.shardfence.protocol.wire.RaftMessage;
+import io.shardfence.protocol.wire.RaftRelay;
 import io.shardfence.raft.host.RaftHost;
 import java.util.List;
 import java.util.Optional;

@@ -1,6 +1,5 @@
 package io.shardfence.protocol;
 
-import io.shardfence.protocol.wire.RelaySource;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.Envelope;
@@ -8,6 +7,7 @@ import io.shardfence.protocol.wire.HistoryStatus;
 import io.shardfence.protocol.wire.NodeIdentity;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
+import io.shardfence.protocol.wire.RelaySource;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.protocol.wire.VerificationReply;
 import io.shardfence.protocol.wire.VerificationRequest;

@@ -19,7 +19,8 @@ class LearnerWitnessTest {
     private static final long OBSERVATION_MS = 20_000;
 
     private final TestCluster cluster = new TestCluster(1, 5, RaftOptions.DEFAULT);
-    private final List<RaftMessage> appends = cluster.recordMessages((sender, receiver, message) -> message.hasAppend());
+    private final List<RaftMessage> appends =
+            cluster.recordMessages((sender, receiver, message) -> message.hasAppend());
 
     @BeforeEach
     void pauseMove() {
@@ -90,7 +91,8 @@ class LearnerWitnessTest {
     @Test
     void pauseBeforeThePromotionRestoresTheWitnesses() {
         publishTarget(false);
-        cluster.waitUntil(() -> cluster.getNode(1).host.getCommitWitnesses(GROUP).isEmpty());
+        cluster.waitUntil(
+                () -> cluster.getNode(1).host.getCommitWitnesses(GROUP).isEmpty());
 
         publishTarget(true);
 

@@ -1,7 +1,5 @@
 package io.shardfence.raft;
 
-import java.util.function.IntPredicate;
-import io.shardfence.protocol.wire.RelaySource;
 import com.google.protobuf.ByteString;
 import io.shardfence.fakes.FakeDamagedStores;
 import io.shardfence.fakes.FakeDisk;
@@ -12,12 +10,14 @@ import io.shardfence.fakes.FakeStateStore;
 import io.shardfence.protocol.env.Endpoint;
 import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.wire.Envelope;
+import io.shardfence.protocol.wire.RelaySource;
 import io.shardfence.raft.host.RaftGroup;
 import io.shardfence.raft.host.RaftHost;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 
 /** One process with a {@link RaftHost}, from its start to its crash. */
 final class TestNode implements Endpoint, StateMachine.Factory {
@@ -67,7 +67,8 @@ final class TestNode implements Endpoint, StateMachine.Factory {
         DigestMachine machine = new DigestMachine(id, store, replica, cluster.getHistory(group));
         machines.put(group, machine);
         replicas.put(group, (RaftGroup) replica);
-        replica.setTargetMembers(cluster.getTargetVoters(group), cluster.preferredLeader, cluster.targetVersion, cluster.isTargetPaused);
+        replica.setTargetMembers(
+                cluster.getTargetVoters(group), cluster.preferredLeader, cluster.targetVersion, cluster.isTargetPaused);
         return machine;
     }
 

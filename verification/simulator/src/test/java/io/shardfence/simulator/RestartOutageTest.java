@@ -58,8 +58,10 @@ class RestartOutageTest extends OutageScenario {
         script.restartNodes(cluster.getAllNodes());
 
         assertThat(countReadableRows()).as(this::describeNodes).isEqualTo(KEY_COUNT);
-        requireOk(Commands.createNodeChange("remove", ChangeNodeCommand.newBuilder().setRemove(added.getName())));
-        script.simulation.waitUntil("the added node has left", () -> cluster.getTopology().getNodesCount() == 2);
+        requireOk(Commands.createNodeChange(
+                "remove", ChangeNodeCommand.newBuilder().setRemove(added.getName())));
+        script.simulation.waitUntil(
+                "the added node has left", () -> cluster.getTopology().getNodesCount() == 2);
         assertThat(cluster.getTopology().getUnstartedCoordinatorsList()).isEmpty();
     }
 }

@@ -68,9 +68,11 @@ public final class TopologyDriver {
                 .filter(node -> context.state().jobs.listRemovals(node.getName()).stream()
                         .allMatch(job -> leftNames.containsAll(job.listRemovedServers())))
                 .forEach(node -> update.addRemovedNodes(node.getId()));
-        // Once the group has a second voter, another coordinator may lead, to which an added one need not send heartbeats.
+        // Once the group has a second voter, another coordinator may lead, to which an added one need not send
+        // heartbeats.
         topology.getUnstartedCoordinatorsList().stream()
-                .filter(node -> context.liveness().isAlive(node) || context.replica().getVoters().size() > 1)
+                .filter(node -> context.liveness().isAlive(node)
+                        || context.replica().getVoters().size() > 1)
                 .forEach(update::addStartedCoordinators);
         update.addAllDiskSizes(repair.planDiskSizes());
         if (isEmpty(update)) {
@@ -94,7 +96,11 @@ public final class TopologyDriver {
     }
 
     private static boolean isEmpty(UpdateTopology.Builder update) {
-        return update.getShardsCount() + update.getRemovedNodesCount() + update.getDiskSizesCount() + update.getStartedCoordinatorsCount() == 0;
+        return update.getShardsCount()
+                        + update.getRemovedNodesCount()
+                        + update.getDiskSizesCount()
+                        + update.getStartedCoordinatorsCount()
+                == 0;
     }
 
     private Optional<ShardInfo> completeChange(ShardInfo shard) {

@@ -1,20 +1,20 @@
 package io.shardfence.coordinator.request;
 
-import io.shardfence.raft.Quorums;
-import io.shardfence.protocol.wire.Topology;
-import io.shardfence.protocol.Topologies;
-import io.shardfence.protocol.Groups;
-import java.util.function.IntPredicate;
-import java.util.List;
 import io.shardfence.coordinator.state.ClusterState;
+import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.NodeHistory;
+import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.VolumeRestores;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.wire.MarkerReport;
 import io.shardfence.protocol.wire.MarkerVerdict;
+import io.shardfence.protocol.wire.Topology;
 import io.shardfence.protocol.wire.VolumeMessage;
+import io.shardfence.raft.Quorums;
 import io.shardfence.raft.volume.MarkerKeeper;
+import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

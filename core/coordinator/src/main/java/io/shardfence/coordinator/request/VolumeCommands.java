@@ -1,6 +1,5 @@
 package io.shardfence.coordinator.request;
 
-import java.util.function.IntPredicate;
 import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.coordinator.state.Membership;
 import io.shardfence.coordinator.volume.VolumeRestorer;
@@ -24,6 +23,7 @@ import io.shardfence.raft.volume.MarkerKeeper;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -81,7 +81,8 @@ public final class VolumeCommands {
         this.local = local;
         this.router = router;
         startHistoryId = history.getId();
-        verdicts = new MarkerVerdicts(env, history, local, this::awaitsLoggedRestore, () -> hasResumeCommand, runsReplicas);
+        verdicts = new MarkerVerdicts(
+                env, history, local, this::awaitsLoggedRestore, () -> hasResumeCommand, runsReplicas);
     }
 
     public void start() {

@@ -1,6 +1,5 @@
 package io.shardfence.raft.context;
 
-import io.shardfence.raft.WitnessRanking;
 import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.env.DiskUsage;
 import io.shardfence.protocol.env.Environment;
@@ -10,6 +9,7 @@ import io.shardfence.protocol.env.StateStore;
 import io.shardfence.raft.RaftOptions;
 import io.shardfence.raft.RaftProbe;
 import io.shardfence.raft.StateMachine;
+import io.shardfence.raft.WitnessRanking;
 import io.shardfence.raft.log.EntryCache;
 import io.shardfence.raft.log.LogHost;
 import io.shardfence.transfer.Pacer;
@@ -20,7 +20,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,11 +1,11 @@
 package io.shardfence.raft.context;
 
-import io.shardfence.protocol.wire.RaftRelay;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.RaftBatch;
 import io.shardfence.protocol.wire.RaftHeartbeat;
 import io.shardfence.protocol.wire.RaftMessage;
+import io.shardfence.protocol.wire.RaftRelay;
 import java.util.LinkedHashMap;
 import java.util.Map;
 

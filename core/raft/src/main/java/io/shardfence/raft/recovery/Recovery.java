@@ -1,6 +1,5 @@
 package io.shardfence.raft.recovery;
 
-import io.shardfence.protocol.wire.RaftMessage;
 import static io.shardfence.raft.recovery.RecoveryAnswers.getLatestMembership;
 import static io.shardfence.raft.recovery.RecoveryAnswers.getPosition;
 
@@ -8,6 +7,7 @@ import io.shardfence.protocol.CoordinatorTokens;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.DiskStatus;
 import io.shardfence.protocol.wire.RaftMembership;
+import io.shardfence.protocol.wire.RaftMessage;
 import io.shardfence.protocol.wire.RaftRecoveryReply;
 import io.shardfence.protocol.wire.RaftRecoveryRequest;
 import io.shardfence.protocol.wire.RaftWitnessReply;
@@ -381,8 +381,9 @@ public final class Recovery implements RecoveryProgress {
                 .setEmptyDisk(!group.getHardState().initialized);
         group.getKeptCommits().addOwnCommit(request);
         group.getConflicts().addEntries(request);
-        RaftMessage message =
-                group.createMessageWithIncarnations().setRecoveryRequest(request).build();
+        RaftMessage message = group.createMessageWithIncarnations()
+                .setRecoveryRequest(request)
+                .build();
         nodes.forEach(node -> host.relay.sendMessage(node, message, nodes));
         group.getWitnessQuorum()
                 .sendRequest(

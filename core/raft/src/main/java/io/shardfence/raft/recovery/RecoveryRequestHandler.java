@@ -1,6 +1,5 @@
 package io.shardfence.raft.recovery;
 
-import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.RaftRecoveryReply;
 import io.shardfence.protocol.wire.RaftRecoveryRequest;
 import io.shardfence.raft.DiskTrust;
@@ -49,7 +48,11 @@ final class RecoveryRequestHandler {
         group.saveState(() -> {
             unansweredPeers.remove(peer);
             host.relay.sendMessage(
-                    peer, group.createMessageWithIncarnations().setRecoveryReply(reply).build(), answers.getPresumedVoters());
+                    peer,
+                    group.createMessageWithIncarnations()
+                            .setRecoveryReply(reply)
+                            .build(),
+                    answers.getPresumedVoters());
         });
     }
 

@@ -139,7 +139,9 @@ public final class WitnessReplicator {
         nodes.addAll(examinedCandidates);
         witnesses.keySet().retainAll(nodes);
         sendRequest(nodes);
-        if (!nodes.isEmpty() || !listCandidates().isEmpty() || !listTemporaryCandidates().isEmpty()) {
+        if (!nodes.isEmpty()
+                || !listCandidates().isEmpty()
+                || !listTemporaryCandidates().isEmpty()) {
             // The next tick selects the witnesses again.
             group.requestFlush();
         }
@@ -207,7 +209,8 @@ public final class WitnessReplicator {
     boolean prepareForPromotion(int learner) {
         readyLearner = learner;
         // A node must not be a voter and a commit witness, because its disk would count twice.
-        return !isSelectionTemporary && !group.getWitnessQuorum().listWitnesses().contains(learner);
+        return !isSelectionTemporary
+                && !group.getWitnessQuorum().listWitnesses().contains(learner);
     }
 
     /** A learner stays ready while it applies the entry that drops the witnesses, because selecting them again would undo that entry. */

@@ -109,7 +109,8 @@ public final class ServerNode implements Endpoint {
                         raftHost.getPacer(),
                         stateStore.getTableFiles().getMaxExportCount()));
         verification = new Verification(server.env(), history, raftHost::isKnownMember);
-        raftHost.enableRecoveryRelay(verification::describeRelaySource, relay -> verification.admitsRelaySource(relay.getSource()));
+        raftHost.enableRecoveryRelay(
+                verification::describeRelaySource, relay -> verification.admitsRelaySource(relay.getSource()));
         transferControl = new TransferControl(server);
         shards = new HostedShards(server);
         shardMessages = new ShardMessages(server, shards, history, raftHost);

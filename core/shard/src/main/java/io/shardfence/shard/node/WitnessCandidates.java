@@ -1,15 +1,15 @@
 package io.shardfence.shard.node;
 
-import java.util.LinkedHashMap;
-import io.shardfence.raft.WitnessRanking;
 import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.Topology;
+import io.shardfence.raft.WitnessRanking;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
