@@ -96,6 +96,11 @@ final class DamagedStoreFiles implements DamagedStores {
         restartAfter(() -> stores.requestReplacement(false));
     }
 
+    @Override
+    public void deleteStoresAndRestart() {
+        restartAfter(stores::requestDeletion);
+    }
+
     private void removeKeptStores() throws IOException {
         if (stores.isDeletionPrevented()) {
             Path archive = stores.archiveKeptStores();

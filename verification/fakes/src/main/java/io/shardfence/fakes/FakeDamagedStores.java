@@ -96,6 +96,12 @@ public final class FakeDamagedStores implements DamagedStores {
         restartOnDisk.accept(emptyDisk);
     }
 
+    @Override
+    public void deleteStoresAndRestart() {
+        process.crash();
+        restartOnDisk.accept(disk.createEmptyDisk());
+    }
+
     private FakeDisk getKeptDisk() {
         return Objects.requireNonNull(disk.getKeptDisk());
     }

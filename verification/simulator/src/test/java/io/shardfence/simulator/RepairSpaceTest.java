@@ -6,15 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
 import io.shardfence.fakes.FakeDisk;
-import io.shardfence.fakes.KnownBugs;
+import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.StepDownRequest;
 import io.shardfence.raft.RaftOptions;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.SimulatedClient;
 import io.shardfence.simulator.cluster.SimulatedNode;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Another program fills one server's disk before or during a repair. There are five servers and one shard. */
 class RepairSpaceTest extends OutageScenario {
@@ -24,6 +26,8 @@ class RepairSpaceTest extends OutageScenario {
 
     /** Five times the repair timeout. */
     private static final long OBSERVATION_MS = 300_000;
+
+    private static final long LEADERSHIP_MS = 3_000;
 
     @BeforeEach
     void fillShard() {
@@ -37,8 +41,9 @@ class RepairSpaceTest extends OutageScenario {
         }
     }
 
-    @Test
-    void repairLeavesASuccessorThatRunsShortOfSpace() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repairLeavesASuccessorThatRunsShortOfSpace(boolean changesLeader) {
         List<SimulatedNode> spares = listServersWithoutReplica(0);
         SimulatedNode dead = listReplicas(0).get(2);
         dead.getProcess().powerOff();
@@ -48,16 +53,36 @@ class RepairSpaceTest extends OutageScenario {
                 spares.stream().filter(listReplicas(0)::contains).findFirst().orElseThrow();
 
         successor.getDisk().setCapacity(successor.getDisk().getUsedByteCount() + SHARD_BYTES / 2);
-        cluster.getScheduler().runFor(OBSERVATION_MS);
+        for (long elapsedMs = 0; elapsedMs < OBSERVATION_MS; elapsedMs += LEADERSHIP_MS) {
+            cluster.getScheduler().runFor(LEADERSHIP_MS);
+            if (changesLeader) {
+                script.runRequest(AdminRequest.newBuilder().setStepDown(StepDownRequest.getDefaultInstance()));
+            }
+        }
 
         assertThat(successor.isRunning()).isTrue();
         String problems = script.simulation.readStatus().getProblemsList().toString();
-        KnownBugs.expectFailure(
-                "replicas-5",
-                () -> assertThat(listReplicas(0)).as(problems).hasSize(3).doesNotContain(dead, successor));
+        assertThat(listReplicas(0)).as(problems).hasSize(3).doesNotContain(dead, successor);
+    }
+
+    @Test
+    void repairEndsOnItsSuccessorIfOnlyThatGetsSpace() {
+        List<SimulatedNode> spares = listServersWithoutReplica(0);
+        SimulatedNode dead = listReplicas(0).get(2);
+        dead.getProcess().powerOff();
+        script.simulation.waitUntil(
+                "the repair has a successor", () -> listReplicas(0).size() == 4);
+        SimulatedNode successor =
+                spares.stream().filter(listReplicas(0)::contains).findFirst().orElseThrow();
+        spares.forEach(spare -> spare.getDisk().setCapacity(spare.getDisk().getUsedByteCount() + SHARD_BYTES / 2));
+        cluster.getScheduler().runFor(OBSERVATION_MS);
+        assertThat(listReplicas(0)).hasSize(4).contains(dead, successor);
+
         successor.getDisk().resetCapacity();
+
         script.simulation.waitUntil(
                 "the repair has ended", () -> !listReplicas(0).contains(dead));
+        assertThat(listReplicas(0)).hasSize(3).contains(successor);
     }
 
     @Test
@@ -69,21 +94,32 @@ class RepairSpaceTest extends OutageScenario {
 
         // A sync of the log without a free byte would end the simulated process, so only the flushes lack the space.
         disk.setCapacity(usedBytes + LOG_MARGIN_BYTES);
-        AtomicLong usedByteLimit = new AtomicLong(usedBytes - LOG_MARGIN_BYTES);
-        cluster.getScheduler().repeat(100, () -> disk.setFlushHung(disk.getUsedByteCount() > usedByteLimit.get()));
+        cluster.getScheduler()
+                .repeat(100, () -> disk.setFlushHung(disk.getUsedByteCount() > usedBytes - LOG_MARGIN_BYTES));
         script.simulation.waitUntil(
                 "the replica is rebuilt elsewhere", () -> !listReplicas(0).contains(full));
         cluster.getScheduler().runFor(90_000);
 
         assertThat(full.isRunning()).isTrue();
-        KnownBugs.expectFailure(
-                "aging-2",
-                () -> assertThat(disk.getUsedByteCount())
-                        .as(full::describeState)
-                        .isLessThan(usedBytes - SHARD_BYTES / 2));
-        disk.resetCapacity();
-        usedByteLimit.set(Long.MAX_VALUE);
-        script.simulation.waitUntil(
-                "the replica is deleted", () -> disk.getUsedByteCount() < usedBytes - SHARD_BYTES / 2);
+        assertThat(full.getDisk().getUsedByteCount()).as(full::describeState).isLessThan(usedBytes - SHARD_BYTES / 2);
+        assertThat(full.isRecovered(cluster.getTopology()))
+                .as(full::describeState)
+                .isTrue();
+        assertThat(script.countLostWrites()).isZero();
+    }
+
+    @Test
+    void completelyFullServerKeepsAReplicaThatNoOtherServerCanTake() {
+        cluster.getScheduler().runFor(20_000);
+        listServersWithoutReplica(0).forEach(spare -> spare.getProcess().powerOff());
+        SimulatedNode full = listReplicas(0).get(2);
+        FakeDisk disk = full.getDisk();
+
+        disk.setCapacity(disk.getUsedByteCount() + LOG_MARGIN_BYTES);
+        disk.setFlushHung(true);
+        cluster.getScheduler().runFor(OBSERVATION_MS);
+
+        assertThat(full.getDisk()).isSameAs(disk);
+        assertThat(full.getRaftHost().hasGroup(0)).isTrue();
     }
 }

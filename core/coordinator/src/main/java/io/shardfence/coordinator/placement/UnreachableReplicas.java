@@ -5,6 +5,7 @@ import io.shardfence.coordinator.context.ServerStates;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.DriverRecord;
 import io.shardfence.protocol.wire.MemberHealth;
+import io.shardfence.protocol.wire.RebuildWait;
 import io.shardfence.protocol.wire.ReplicaState;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.Topology;
@@ -18,7 +19,7 @@ import java.util.stream.Collectors;
 
 /**
  * Selects for repair the replicas that their shard's leader or other follower has not reached for the repair timeout, although their server works.
- * See journal/bugs/partition-1.md.
+ * It also selects the new replicas whose server has had no space for them for that long. See journal/bugs/partition-1.md and replicas-5.md.
  */
 final class UnreachableReplicas {
     /** A partition between servers cuts off a replica of most shards, and may heal long before they all are copied. */
@@ -31,6 +32,9 @@ final class UnreachableReplicas {
 
     /** With a shard that was selected, until its change of replicas has ended. The record's number is the shard. */
     private static final String RECORD_PREFIX = "unreachable-replica-";
+
+    /** With a shard and a server, while the new replica there waits for disk space. */
+    private static final String SPACE_RECORD_PREFIX = "replica-without-space-";
 
     private final LeaderContext context;
 
@@ -67,13 +71,50 @@ final class UnreachableReplicas {
                     });
                 }
             }
+            selectSuccessorsWithoutSpace();
         }
         return serversByShard;
     }
 
+    /** Their changes have begun already, so they count toward no limit. A paused change waits for its hold, and not for space. */
+    private void selectSuccessorsWithoutSpace() {
+        Set<String> recordIds = new TreeSet<>();
+        for (ShardInfo shard : context.state().membership.getTransitionalShards()) {
+            // A new leader keeps the timers until it has the shard's health.
+            boolean isHealthKnown = context.liveness().findGroupHealth(shard.getId()) != null;
+            for (int server : shard.getTargetReplicasList()) {
+                String id = SPACE_RECORD_PREFIX + shard.getId() + "-" + server;
+                if (!isHealthKnown) {
+                    recordIds.add(id);
+                } else if (Topologies.isChangingReplicas(shard)
+                        && !shard.getChangePaused()
+                        && isLearnerWithoutSpace(shard, server)) {
+                    recordIds.add(id);
+                    if (context.timers().getElapsedMs(id) >= getTimeoutMs()) {
+                        serversByShard.putIfAbsent(shard.getId(), server);
+                    }
+                }
+            }
+        }
+        context.timers()
+                .removeRecords(record ->
+                        record.getId().startsWith(SPACE_RECORD_PREFIX) && !recordIds.contains(record.getId()));
+    }
+
+    private boolean isLearnerWithoutSpace(ShardInfo shard, int server) {
+        MemberHealth member = context.liveness().getMemberHealth(shard.getId(), server);
+        return !member.getVoter()
+                && (member.getState() == ReplicaState.REPLICA_STATE_DISK_FULL
+                        || member.getRebuild().getWait() == RebuildWait.REBUILD_WAIT_DISK_SPACE);
+    }
+
+    private long getTimeoutMs() {
+        return Math.max(MIN_TIMEOUT_MS, context.state().getSettings().getRepairTimeoutMs());
+    }
+
     /** A server that has only just returned may not have reached the leader yet. */
     private Optional<Integer> findUnreachableServer(ShardInfo shard, ServerStates servers) {
-        long timeoutMs = Math.max(MIN_TIMEOUT_MS, context.state().getSettings().getRepairTimeoutMs());
+        long timeoutMs = getTimeoutMs();
         List<MemberHealth> members = shard.getTargetReplicasList().stream()
                 .filter(server -> servers.available().contains(server)
                         && context.liveness().isSteady(server))

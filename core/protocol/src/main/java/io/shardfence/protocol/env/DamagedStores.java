@@ -35,6 +35,9 @@ public interface DamagedStores {
     /** Discards the present stores, and restarts the node. */
     void restartWithEmptyStores();
 
+    /** As {@link #restartWithEmptyStores}, for intact stores without an assigned replica. It deletes them, and needs no free space. */
+    void deleteStoresAndRestart();
+
     /**
      * The last {@link LogStore#saveMetadata metadata} of each group, and the state store's values by their keys. {@code logEnds}
      * omits each group whose log may continue in an unreadable or missing record.

@@ -276,12 +276,17 @@ public final class RaftHost {
      * again for a later target, the replica stays: it may have acknowledged entries.
      */
     public void removeGroupUnlessAddedAgain(int group, long targetVersion) {
-        RaftGroup replica = replicas.get(group);
-        if (replica == null
-                || !replica.getMembers().contains(host.nodeId)
-                || replica.log.memberships.getLatest().getTargetVersion() <= targetVersion) {
+        if (!isAddedAfter(group, targetVersion)) {
             removeGroup(group);
         }
+    }
+
+    /** Returns whether the log of {@code group} names this node as a member, for targets of a version above {@code targetVersion}. */
+    public boolean isAddedAfter(int group, long targetVersion) {
+        RaftGroup replica = replicas.get(group);
+        return replica != null
+                && replica.getMembers().contains(host.nodeId)
+                && replica.log.memberships.getLatest().getTargetVersion() > targetVersion;
     }
 
     /** Closes the replica, if there is one, and deletes its log and state. */

@@ -25,7 +25,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Repairs damage that no single replica's rebuild removes, by a restart with empty stores. Damaged stores are discarded only
- * after peers have shown that they hold every row, and deleted when the rebuilt replicas have been compared, or need their space. See journal/decisions/store-replacement.md.
+ * after peers have shown that they hold every row, and deleted when the rebuilt replicas have been compared, or need their space. It also frees a disk
+ * that is too full for the deletion of the node's last replicas. See journal/decisions/store-replacement.md.
  */
 public final class StoreReplacement implements KeptStores {
     private static final Logger LOG = LoggerFactory.getLogger(StoreReplacement.class);
@@ -37,6 +38,9 @@ public final class StoreReplacement implements KeptStores {
      * intermittently.
      */
     private static final long VERIFICATION_INTERVAL_MS = 15_000;
+
+    /** On a disk that still has room for two flushes, removed replicas are deleted within this time. */
+    private static final long DELETION_TIMEOUT_MS = 30_000;
 
     private static final LogPosition UNKNOWN_END = new LogPosition(Long.MAX_VALUE, Long.MAX_VALUE);
 
@@ -55,6 +59,11 @@ public final class StoreReplacement implements KeptStores {
     private long confirmationDeadlineMs = Long.MIN_VALUE;
 
     private long confirmationTimeoutMs = FIRST_CONFIRMATION_TIMEOUT_MS;
+
+    /** The size of the table files when this process last had a replica. It is 0 after a start on empty stores. */
+    private long replicaTableBytes;
+
+    private long deletionDeadlineMs = Long.MAX_VALUE;
 
     private enum Phase {
         NO_KEPT_STORES,
@@ -160,13 +169,35 @@ public final class StoreReplacement implements KeptStores {
         if (host.sealed) {
             return;
         }
-        if (phase == Phase.KEEPING_STORES) {
+        if (phase == Phase.NO_KEPT_STORES && isDeletionOverdue()) {
+            LOG.warn(
+                    "the node has no replica left, and its disk is too full to delete them, so it deletes its stores and restarts");
+            stores.deleteStoresAndRestart();
+        } else if (phase == Phase.KEEPING_STORES) {
             checkKeptStores();
         } else if (phase == Phase.NO_KEPT_STORES && host.storeDamaged) {
             checkRunningStores();
         } else if (phase == Phase.NO_KEPT_STORES && mayHaveDiscardedStores) {
             checkDiscardedStores();
         }
+    }
+
+    /**
+     * The table files of a removed replica go only after its removal is flushed, with all else that the memtables hold. On a full disk
+     * that flush waits for the space that it would free. See journal/bugs/aging-2.md.
+     */
+    private boolean isDeletionOverdue() {
+        DiskUsage usage = host.stateStore.getDiskUsage();
+        if (!groups.isEmpty()) {
+            replicaTableBytes = usage.liveTableBytes();
+        }
+        boolean isWaiting = usage.isOutOfSpace()
+                && replicaTableBytes > 0
+                && usage.liveTableBytes() > replicaTableBytes / 2
+                && assignedGroups.get().filter(List::isEmpty).isPresent();
+        deletionDeadlineMs =
+                isWaiting ? Math.min(deletionDeadlineMs, host.getNowMs() + DELETION_TIMEOUT_MS) : Long.MAX_VALUE;
+        return host.getNowMs() >= deletionDeadlineMs;
     }
 
     private void checkRunningStores() {

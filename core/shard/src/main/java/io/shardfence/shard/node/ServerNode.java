@@ -51,6 +51,7 @@ import io.shardfence.transfer.Direction;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** The logic of one server process: any number of shard replicas, without I/O and on one thread. */
 public final class ServerNode implements Endpoint {
@@ -346,8 +347,16 @@ public final class ServerNode implements Endpoint {
         }
     }
 
+    /** A shard's log can name this server before a topology with that change arrives. */
     private Optional<List<Integer>> findAssignedShards() {
-        return getTopology().getVersion() > 0 ? Optional.of(assignedShards) : Optional.empty();
+        long version = getTopology().getVersion();
+        Stream<Integer> addedShards =
+                raftHost.getGroups().stream().filter(shard -> raftHost.isAddedAfter(shard, version));
+        return version > 0
+                ? Optional.of(Stream.concat(assignedShards.stream(), addedShards)
+                        .distinct()
+                        .toList())
+                : Optional.empty();
     }
 
     private void onRelay(int peer, Relay relay) {

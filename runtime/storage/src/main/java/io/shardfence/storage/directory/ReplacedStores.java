@@ -24,6 +24,7 @@ import java.util.stream.Stream;
 public final class ReplacedStores {
     private static final String KEEP_REQUEST = "damaged.moving";
     private static final String DELETE_REQUEST = "discarded.moving";
+    private static final String UNASSIGNED_REQUEST = "unassigned.moving";
     private static final String RESTORE_REQUEST = "damaged.restoring";
     private static final String KEEP_MARKER = "keep";
     private static final DateTimeFormatter ARCHIVE_NAME = DateTimeFormatter.ofPattern(
@@ -54,6 +55,12 @@ public final class ReplacedStores {
     /** {@code keepsStores} requires that {@link #hasKeptStores} is false. */
     public void requestReplacement(boolean keepsStores) throws IOException {
         DurableFiles.createDirectories(directory.resolve(keepsStores ? KEEP_REQUEST : DELETE_REQUEST));
+    }
+
+    /** The next start deletes the present stores, and counts that as no damage. On a full disk the reserve makes room for the request. */
+    public void requestDeletion() throws IOException {
+        new StartupReserve(directory).deleteFile();
+        DurableFiles.createDirectories(directory.resolve(UNASSIGNED_REQUEST));
     }
 
     /** The next start deletes the present stores, and runs on the kept ones. */
@@ -112,6 +119,8 @@ public final class ReplacedStores {
     boolean completeRequests() throws IOException {
         boolean replacesStores =
                 Files.exists(directory.resolve(KEEP_REQUEST)) || Files.exists(directory.resolve(DELETE_REQUEST));
+        DurableFiles.deleteDirectory(deletingPath);
+        moveStores(directory.resolve(UNASSIGNED_REQUEST), deletingPath);
         DurableFiles.deleteDirectory(deletingPath);
         restoreStores(directory.resolve(RESTORE_REQUEST));
         moveStores(directory.resolve(KEEP_REQUEST), keptPath);

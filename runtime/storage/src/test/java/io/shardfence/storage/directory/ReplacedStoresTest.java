@@ -67,6 +67,20 @@ class ReplacedStoresTest {
         Files.delete(path.resolve("state/manifest.tail"));
     }
 
+    @Test
+    void requestedDeletionLeavesNoStoreAndCountsAsNoDamage() throws IOException {
+        try (DataDirectory data = openDirectory()) {
+            Files.createFile(path.resolve("startup-reserve"));
+            data.getReplacedStores().requestDeletion();
+        }
+
+        try (DataDirectory data = openDirectory();
+                Stream<Path> entries = Files.list(path)) {
+            assertThat(data.hasReplacedStores()).isFalse();
+            assertThat(entries).noneMatch(entry -> Files.isDirectory(entry) || entry.endsWith("startup-reserve"));
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void recordsBehindDamageInTheLogAreRead(boolean hasSlots) throws IOException {
