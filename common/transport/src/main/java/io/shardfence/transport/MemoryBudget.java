@@ -236,9 +236,14 @@ public final class MemoryBudget {
 
         /** Reserves bytes for working ahead. After a refusal, the caller tries again when its own work has progressed. */
         public boolean tryReserveBytes(long byteCount) {
+            return tryReserveBytes(byteCount, 0);
+        }
+
+        /** As the overload, but {@code exemptBytes} of the held bytes do not count against the account's share of the free ones. */
+        public boolean tryReserveBytes(long byteCount, long exemptBytes) {
             long newBytes = heldBytes + byteCount;
             boolean granted = isWithinReserveShare(newBytes)
-                    || (!ledger.hasWaiters && newBytes <= (reservableBytes - getUsedBytes()) / FREE_SHARE_DIVISOR);
+                    || (!ledger.hasWaiters && newBytes - exemptBytes <= (reservableBytes - getUsedBytes()) / FREE_SHARE_DIVISOR);
             if (granted) {
                 addBytes(byteCount);
             }

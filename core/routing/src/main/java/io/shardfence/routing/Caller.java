@@ -18,6 +18,8 @@ public final class Caller {
 
     int proofDelayMs;
 
+    private boolean isProofUnavailable;
+
     /** Null unless the abandonment is provisional. */
     private @Nullable Consumer<Runnable> proofExecutor;
 
@@ -33,6 +35,15 @@ public final class Caller {
     /** Sets how long a proof may take, for which a shard then keeps a write's position among those of its key. */
     public void setProofDelayMs(int delayMs) {
         proofDelayMs = delayMs;
+    }
+
+    /** While this holds, a write that needs a proof fails at once instead of at its timeout. */
+    public void setProofUnavailable(boolean isUnavailable) {
+        isProofUnavailable = isUnavailable;
+    }
+
+    public boolean isProofUnavailable() {
+        return isProofUnavailable;
     }
 
     public void withdrawAbandonment() {

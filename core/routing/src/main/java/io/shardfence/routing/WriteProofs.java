@@ -65,6 +65,10 @@ final class WriteProofs {
                 operation.hasShardConflict = true;
                 operation.isUnconfirmed = true;
             }
+            if (operation.isUnconfirmed && operation.caller.isProofUnavailable()) {
+                failUnprovedWrite(operation);
+                return;
+            }
             operation.pendingProofCount++;
             int attempt = operation.attempt;
             // The task must not keep the operation's value in memory.
@@ -84,12 +88,16 @@ final class WriteProofs {
         long nowMs = env.scheduler().getNowMs();
         if (operation.isUnconfirmed && operation.deadlineMs - nowMs < COMMIT_ALLOWANCE_MS) {
             // The write would probably still be in flight at its deadline, and so end UNKNOWN.
-            operation.failureCause = UNPROVED_CAUSE;
-            operation.cancelled = true;
+            failUnprovedWrite(operation);
         } else if (operation.attempt == attempt) {
             operation.sentMs = nowMs;
             confirmIfAwaited(write, node);
         }
+    }
+
+    private static void failUnprovedWrite(PendingOperation operation) {
+        operation.failureCause = UNPROVED_CAUSE;
+        operation.cancelled = true;
     }
 
     private void confirmIfAwaited(WriteId write, int node) {

@@ -328,6 +328,24 @@ class AbandonedWriteTest {
     }
 
     @Test
+    void writeWhoseProofIsUnavailableFailsBeforeItsTimeout() {
+        Caller caller = abandonCaller(router);
+        caller.makeAbandonmentProvisional(proofWaiters::add);
+        caller.setProofUnavailable(true);
+        expectNextWriteToSurvive(otherRouter);
+        long deadlineMs = simulation.getScheduler().getNowMs() + 1_800;
+
+        DataResult result = simulation.awaitResult(
+                callback -> router.client().execute(caller, OPERATION_KIND_SET, KEY, KEY, 1_800, callback));
+
+        assertThat(simulation.getScheduler().getNowMs()).isLessThan(deadlineMs - 1_000);
+        assertThat(result.status()).isEqualTo(Status.UNAVAILABLE);
+        assertThat(result.reason()).contains("no proof");
+        assertThat(runOperation(otherRouter, OPERATION_KIND_GET, TIMEOUT_MS).value())
+                .isEqualTo(VALUE);
+    }
+
+    @Test
     void writeThatNeedsAProofIsSentOnce() {
         Caller caller = abandonCaller(router);
         caller.setProofDelayMs(600);

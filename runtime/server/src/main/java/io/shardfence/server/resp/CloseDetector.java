@@ -204,6 +204,11 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
         return !newWaiters.isEmpty() || !pendingProofs.isEmpty();
     }
 
+    /** Returns whether a write waits for a proof that only more input, or its end, can give. */
+    boolean needsInputForProof() {
+        return needsProof() && mayHideDelayedClose();
+    }
+
     /** Notes that later polls may not show a close. */
     void suspectClose() {
         suspicionCount++;
@@ -393,7 +398,7 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
     }
 
     /** Returns whether a close that this router has delayed, by a stall or by not reading, may still be unread. */
-    private boolean mayHideDelayedClose() {
+    boolean mayHideDelayedClose() {
         return readBytes < stalledCloseOffset || readBytes < unreadCloseOffset;
     }
 

@@ -44,6 +44,7 @@ final class ConnectionMemory {
     /** Not null between a turn that ended in a queue and the next turn. */
     private @Nullable Future<?> waitTimer;
 
+    private int inputBytes;
     private long waitStartNs;
     /** The time in the queues since {@link #resetWait}, without pauses of the process. */
     private long waitedNs;
@@ -64,9 +65,24 @@ final class ConnectionMemory {
         transfers = router.transferBudget().openAccount(turnTrigger, onEviction);
     }
 
+    /** Counts the capacity of the input buffer in {@link #bytes}. */
+    void setInputBytes(int byteCount) {
+        bytes.addBytes(byteCount - inputBytes);
+        inputBytes = byteCount;
+    }
+
     boolean reserveBytes(int byteCount) {
+        return reserveBytes(byteCount, 0);
+    }
+
+    /** Parsing is what frees the input buffer, so a large one must not limit the connection to one command at a time. */
+    boolean reserveCommandBytes(int byteCount) {
+        return reserveBytes(byteCount, inputBytes);
+    }
+
+    private boolean reserveBytes(int byteCount, int exemptBytes) {
         return (runningOperationCount > 0 || hasUnsentOutput)
-                ? bytes.tryReserveBytes(byteCount)
+                ? bytes.tryReserveBytes(byteCount, exemptBytes)
                 : bytes.reserveBytes(byteCount);
     }
 

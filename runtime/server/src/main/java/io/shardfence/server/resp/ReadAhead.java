@@ -35,6 +35,9 @@ final class ReadAhead {
 
         void onReadAheadStarted();
 
+        /** Runs at each check that finds reading stopped. */
+        void onStillBlocked();
+
         /** The client reads no reply, and the connection has no memory for more of its input. */
         void onDeadlock();
     }
@@ -85,6 +88,7 @@ final class ReadAhead {
             listener.onReadAheadStarted();
         }
         if (isBlocked) {
+            listener.onStillBlocked();
             onReadingStopped();
         }
     }

@@ -165,7 +165,7 @@ final class RequestParser {
      * taken anyway: behind a refused MULTI or EXEC, the client and the router would disagree on which commands are queued.
      */
     private boolean reserveBytes(int byteCount, boolean isRequired) {
-        if (!memory.reserveBytes(byteCount)) {
+        if (!memory.reserveCommandBytes(byteCount)) {
             awaitingMemory = !memory.hasInputWaitTimedOut();
             if (awaitingMemory || !isRequired) {
                 return false;

@@ -34,7 +34,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     /** Enough for the smallest buffer to grow, so that a poll either empties the socket or shows a backlog. */
     private static final int MAX_READS_PER_POLL = 3;
     /** Reading stops at this much unparsed input, or at MAX_READ_BYTES before AUTH and once a quarter of the budget is used. */
-    private static final int MAX_INPUT_BYTES = 128 << 10;
+    static final int MAX_INPUT_BYTES = 128 << 10;
 
     /** More than a connection reads by itself under memory pressure, with the TLS record that may follow its last read. */
     private static final int MAX_FORCED_INPUT_BYTES = 4 * MAX_READ_BYTES;
@@ -61,10 +61,10 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     private final OutageClock outageClock;
     private final ReadAhead readAhead;
     private final CloseDetector closeDetector;
+    private final CloseSearch closeSearch;
     private final Caller caller = new Caller();
     private final Runnable cancellation = this::abortConnection;
     private ByteBuf input = Unpooled.EMPTY_BUFFER;
-    private int countedInputBytes;
     /** The end of the input, which was read after the latest poll began and must not be parsed yet. */
     private int unpolledBytes;
     /** Dates from before the accept, for a close that the first poll shows. Null after that poll. */
@@ -94,6 +94,13 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         @Override
         public void onReadAheadStarted() {
             turnTrigger.run();
+        }
+
+        @Override
+        public void onStillBlocked() {
+            if (closeDetector.needsInputForProof()) {
+                turnTrigger.run();
+            }
         }
 
         @Override
@@ -127,6 +134,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         this.replies = new ReplyQueue(channel, memory, turnTrigger, linkTimeout::onOutput);
         this.readAhead = new ReadAhead(channel, budget, replies, new ReadAheadListener());
         this.closeDetector = new CloseDetector(channel, router, replies, caller, this::prepareAbandonment, turnTrigger);
+        this.closeSearch = new CloseSearch(budget, channel.eventLoop().ticker(), router.searchSchedule());
     }
 
     /**
@@ -185,6 +193,8 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         input = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), input, (ByteBuf) message);
         countInputBytes();
         memory.bytes.recordInput();
+        closeSearch.recordInput(byteCount);
+        updateCloseSearch();
         int maxInputBytes = handshake.isAuthenticated() && budget.getUsedBytes() < budget.getLimitBytes() / 4
                 ? MAX_INPUT_BYTES
                 : MAX_READ_BYTES;
@@ -267,7 +277,13 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     }
 
     private boolean shouldReadAhead() {
-        return readAhead.shouldRead(closeDetector.needsProof()) && handshake.isAuthenticated();
+        return (readAhead.shouldRead(closeDetector.needsProof()) || closeSearch.getState() == CloseSearch.State.READING)
+                && handshake.isAuthenticated();
+    }
+
+    private void updateCloseSearch() {
+        closeSearch.updateState(closeDetector.needsInputForProof(), input.writerIndex());
+        caller.setProofUnavailable(closeSearch.getState() == CloseSearch.State.TIMED_OUT);
     }
 
     private void setReading(boolean isReading) {
@@ -321,6 +337,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     /** One turn serves all the results of a poll, so that their replies leave in one write. */
     private void runTurn() {
         memory.beginTurn();
+        updateCloseSearch();
         int previousDepth = window.getOperationCount();
         window.startReadyOperations();
         boolean needsInput = startCommands();
@@ -415,7 +432,10 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
 
     /** A client without credentials gets no memory for replies that it does not read. */
     private boolean hasCapacity() {
-        return window.hasCapacity() && replies.hasCapacity() && (handshake.isAuthenticated() || !replies.isWriting());
+        return window.hasCapacity()
+                && replies.hasCapacity()
+                && (handshake.isAuthenticated() || !replies.isWriting())
+                && window.getOperationCount() < closeSearch.getOperationLimit(closeDetector.mayHideDelayedClose());
     }
 
     /** Frees the input that was parsed, or that will not be. */
@@ -433,8 +453,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void countInputBytes() {
-        memory.bytes.addBytes(input.capacity() - countedInputBytes);
-        countedInputBytes = input.capacity();
+        memory.setInputBytes(input.capacity());
     }
 
     /** Reading a deep pipeline command by command would cost a wake-up and a message to a shard for each command. */

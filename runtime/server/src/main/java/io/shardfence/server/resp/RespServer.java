@@ -40,6 +40,7 @@ public final class RespServer {
     private final EventExecutor executor;
     private final RouterCounters counters = new RouterCounters();
     private final long startNs = System.nanoTime();
+    private final CloseSearch.Schedule searchSchedule = new CloseSearch.Schedule();
     private final RouterContext router;
     private final long maxRecentCount;
     private final RouterLoop localLoop;
@@ -228,6 +229,7 @@ public final class RespServer {
                 new TurnQueue(loopExecutor),
                 memoryBudget,
                 transferBudget,
+                searchSchedule,
                 new ClosedConnections(memoryBudget.getLimitBytes(), counters.closedConnectionBytes),
                 tcpStateReader);
     }

@@ -18,5 +18,6 @@ record RouterContext(
         TurnQueue turns,
         MemoryBudget memoryBudget,
         MemoryBudget transferBudget,
+        CloseSearch.Schedule searchSchedule,
         ClosedConnections closedConnections,
         Function<Channel, TcpState> tcpStateReader) {}

@@ -121,7 +121,7 @@ class CloseDetectorTest {
 
     @Test
     void connectionThatCanNeitherReadNorReplyConfirmsNothing() {
-        preventReadingAhead();
+        connection.budget.openAccount(() -> {}, () -> {}).addBytes(connection.budget.getLimitBytes() / 4 * 3);
         connection.sendBytes(PIPELINE.repeat(7));
 
         connection.runLoop(5_000);

@@ -3,7 +3,6 @@ package io.shardfence.server.resp;
 import static io.shardfence.server.resp.TestConnection.encodeCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shardfence.fakes.KnownBugs;
 import io.shardfence.transport.MemoryBudget;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -66,7 +65,7 @@ class DelayedCloseTest {
     /** The client has half-closed, so its socket accepts the probe, and its close waits behind input that the router does not read. */
     @Test
     void backlogThatTheRouterHasNoMemoryToReadIsNotConfirmed() {
-        connection.budget.openAccount(() -> {}, () -> {}).addBytes(connection.budget.getLimitBytes() / 4);
+        connection.budget.openAccount(() -> {}, () -> {}).addBytes(connection.budget.getLimitBytes() / 4 * 3);
         // The GET stands for an operation on a shard without a quorum, and fills the window with the writes behind it.
         connection.sendBytes(
                 "GET other\n" + encodeCommand("SET", "other", "v").repeat(2_000) + RECEIVE_BUFFER.repeat(40));
@@ -79,7 +78,7 @@ class DelayedCloseTest {
         assertThat(keyspace.getPendingCount()).isZero();
     }
 
-    /** The same input from a live client, which sends on whenever the router reads. Only reading past the backlog could show that. */
+    /** The same input from a live client, which sends on whenever the router reads. Only reading past the backlog shows that. */
     @Test
     void livePipelineIsConfirmedWhileMemoryIsShort() {
         connection.budget.openAccount(() -> {}, () -> {}).addBytes(connection.budget.getLimitBytes() / 4);
@@ -95,8 +94,7 @@ class DelayedCloseTest {
             }
         }
 
-        KnownBugs.expectFailure(
-                "merged-1", () -> assertThat(keyspace.getPendingCount()).isPositive());
+        assertThat(keyspace.getPendingCount()).isPositive();
     }
 
     /** A busy connection is never silent, but no backlog arrives this slowly. */

@@ -56,6 +56,7 @@ final class FakeKeyspace implements Keyspace {
     int scannedCount;
     int executedCount;
     long lastTimeoutMs;
+    Caller lastCaller;
     long logicalTime;
     /** The {@link #logicalTime} at which the latest abandonment was prepared. */
     long abandonmentTime;
@@ -84,6 +85,7 @@ final class FakeKeyspace implements Keyspace {
             long timeoutMs,
             Consumer<DataResult> callback) {
         lastTimeoutMs = timeoutMs;
+        lastCaller = caller;
         executedCount++;
         long sequence = ++lastSequence;
         Runnable operation = () -> {
