@@ -243,7 +243,8 @@ public final class MemoryBudget {
         public boolean tryReserveBytes(long byteCount, long exemptBytes) {
             long newBytes = heldBytes + byteCount;
             boolean granted = isWithinReserveShare(newBytes)
-                    || (!ledger.hasWaiters && newBytes - exemptBytes <= (reservableBytes - getUsedBytes()) / FREE_SHARE_DIVISOR);
+                    || (!ledger.hasWaiters
+                            && newBytes - exemptBytes <= (reservableBytes - getUsedBytes()) / FREE_SHARE_DIVISOR);
             if (granted) {
                 addBytes(byteCount);
             }

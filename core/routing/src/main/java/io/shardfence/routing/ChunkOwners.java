@@ -34,9 +34,20 @@ final class ChunkOwners {
             return expandedOwners[offset];
         }
         int[] runs = pages[chunk / PAGE_CHUNK_COUNT];
-        // The lower 16 bits of NO_SHARD are all set, so no run that begins at the offset sorts after this key.
-        int index = Arrays.binarySearch(runs, encodeRun(offset, NO_SHARD));
-        return (short) runs[index >= 0 ? index : -index - 2];
+        return (short) runs[findRun(runs, offset)];
+    }
+
+    /** Returns the first chunk after {@code chunk} that has another owner, or the chunk count. */
+    int findRunEnd(int chunk) {
+        encodeExpandedPage();
+        int owner = getOwner(chunk);
+        int end = chunk;
+        while (end < chunkCount && getOwner(end) == owner) {
+            int[] runs = pages[end / PAGE_CHUNK_COUNT];
+            int offset = end % PAGE_CHUNK_COUNT;
+            end += getOffset(runs, findRun(runs, offset) + 1) - offset;
+        }
+        return Math.min(end, chunkCount);
     }
 
     /** Sets the owner of the chunks from {@code start} to {@code end} (exclusive). */
@@ -92,6 +103,12 @@ final class ChunkOwners {
             pages[expandedIndex] = runs.toIntArray();
             expandedIndex = -1;
         }
+    }
+
+    private static int findRun(int[] runs, int offset) {
+        // The lower 16 bits of NO_SHARD are all set, so no run that begins at the offset sorts after this key.
+        int index = Arrays.binarySearch(runs, encodeRun(offset, NO_SHARD));
+        return index >= 0 ? index : -index - 2;
     }
 
     private static int encodeRun(int offset, int owner) {

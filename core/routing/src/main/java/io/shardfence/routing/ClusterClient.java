@@ -59,6 +59,7 @@ public final class ClusterClient implements Endpoint {
     private final RollbackCheck rollbackCheck;
     private final Caller defaultCaller = new Caller();
     private final ShardQueries queries;
+    private final KeyScans keyScans;
     private final ScanCursors scanCursors;
     private final SharedStatusReads statusReads;
     private final SnapshotSlots snapshotSlots;
@@ -86,6 +87,7 @@ public final class ClusterClient implements Endpoint {
         paths = new ServerPaths(env);
         operations = new DataOperations(env.withNetwork(paths), routes, leaders, health, restoreToken);
         queries = new ShardQueries(env.withNetwork(paths), routes, leaders, health, restoreToken);
+        keyScans = new KeyScans(routes, queries);
         scanCursors = new ScanCursors(env, topology, queries);
         rollbackCheck = new RollbackCheck(env, admin, topology, routes, operations::onRollback);
     }
@@ -312,13 +314,13 @@ public final class ClusterClient implements Endpoint {
         queries.sendToLeader(ShardQuery.newBuilder().setShard(shard).setCheckEntries(check), timeoutMs, callback);
     }
 
-    /** Reads one page of keys from the owner of {@code from}. Only a page without {@code next} is the last. */
+    /** Reads one page of keys, from {@code from} on. Only a page without {@code next} is the last. */
     public void scanKeys(RowCursor from, int maxKeyCount, long timeoutMs, Consumer<QueryResult> callback) {
         scanKeys(ScanKeys.newBuilder().setFrom(from).setMaxKeyCount(maxKeyCount).build(), timeoutMs, callback);
     }
 
     public void scanKeys(ScanKeys scan, long timeoutMs, Consumer<QueryResult> callback) {
-        queries.sendToLeader(ShardQuery.newBuilder().setScanKeys(scan), timeoutMs, callback);
+        keyScans.readPage(scan, timeoutMs, callback);
     }
 
     /** The reply has the estimate as its {@code row_count}. */

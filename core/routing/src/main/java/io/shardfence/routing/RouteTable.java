@@ -11,6 +11,7 @@ import io.shardfence.protocol.wire.RoutePage;
 import io.shardfence.protocol.wire.RoutePageQuery;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.Topology;
+import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.IntSupplier;
 
@@ -118,6 +119,13 @@ final class RouteTable {
             requestRefresh(true);
         }
         return owner;
+    }
+
+    /** Returns the next position after {@code position} at which the map, without hints, has another owner. */
+    OptionalLong findRunEnd(long position) {
+        int chunk = getChunk(position);
+        int end = owners.findRunEnd(chunk);
+        return end < space.chunkCount() ? OptionalLong.of(space.getFirstPosition(end)) : OptionalLong.empty();
     }
 
     /** Records that {@code shard} does not own {@code position}, and named {@code ownerHint} or {@link #NO_SHARD}. */

@@ -35,7 +35,16 @@ class ChunkOwnersTest {
                                 .map(owners::getOwner)
                                 .toArray())
                         .isEqualTo(expected);
+                int chunk = random.nextInt(expected.length);
+                assertThat(owners.findRunEnd(chunk)).isEqualTo(findRunEnd(expected, chunk));
             }
         }
+    }
+
+    private static int findRunEnd(int[] owners, int start) {
+        return IntStream.range(start, owners.length)
+                .filter(chunk -> owners[chunk] != owners[start])
+                .findFirst()
+                .orElse(owners.length);
     }
 }

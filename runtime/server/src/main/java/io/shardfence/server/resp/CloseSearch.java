@@ -77,7 +77,8 @@ final class CloseSearch {
     /** {@code inputBytes} is the used part of the connection's input buffer. */
     void updateState(boolean isNeeded, int inputBytes) {
         readBytes = isNeeded ? readBytes : 0;
-        // To find the socket empty takes no memory, and the connections that hold the most often have nothing left to read.
+        // To find the socket empty takes no memory, and the connections that hold the most often have nothing left to
+        // read.
         boolean isProbing = readBytes < CloseDetector.MIN_BACKLOG_BYTES;
         hasBegun = isNeeded && (hasBegun || (!isProbing && tryBegin()));
         holdsSearchedInput = hasBegun || (holdsSearchedInput && inputBytes > RespConnection.MAX_INPUT_BYTES);
@@ -94,7 +95,8 @@ final class CloseSearch {
             waitStartNs = ticker.nanoTime();
         } else if (ticker.nanoTime() - getLastProgressNs() >= TimeUnit.MILLISECONDS.toNanos(MAX_WAIT_MS)) {
             state = State.TIMED_OUT;
-        } else if (!hasBegun && ticker.nanoTime() - waitStartNs >= TimeUnit.MILLISECONDS.toNanos(Keyspace.TIMEOUT_MS / 2)) {
+        } else if (!hasBegun
+                && ticker.nanoTime() - waitStartNs >= TimeUnit.MILLISECONDS.toNanos(Keyspace.TIMEOUT_MS / 2)) {
             schedule.congestionEndNs = ticker.nanoTime() + TimeUnit.MILLISECONDS.toNanos(CONGESTION_MS);
         }
     }

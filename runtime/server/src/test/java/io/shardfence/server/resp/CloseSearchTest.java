@@ -175,7 +175,8 @@ class CloseSearchTest {
         connection.sendBytes(CONTENDED_WRITE.repeat(300));
         connection.runLoop(2);
         for (int elapsedMs = 0;
-                elapsedMs < 2 * LoopMonitor.MIN_LAG_MS && !connection.channel.config().isAutoRead();
+                elapsedMs < 2 * LoopMonitor.MIN_LAG_MS
+                        && !connection.channel.config().isAutoRead();
                 elapsedMs++) {
             connection.runLoop(1);
         }
