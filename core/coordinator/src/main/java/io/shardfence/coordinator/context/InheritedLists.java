@@ -10,6 +10,7 @@ import io.shardfence.protocol.wire.RestoreRecord;
 import io.shardfence.protocol.wire.ShardReport;
 import io.shardfence.protocol.wire.Topology;
 import java.util.BitSet;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,9 @@ public final class InheritedLists {
     private @Nullable Directive settings;
     /** The cluster time of the state from which {@link #settings} derives. */
     private long settingsTimeUs;
+
+    private int nextScannedShard;
+    private boolean isScanComplete;
 
     InheritedLists(ClusterState state, boolean keepsInheritedReceipts) {
         this.state = state;
@@ -68,8 +72,23 @@ public final class InheritedLists {
     }
 
     /** Returns whether {@code shard} has been found up to date without a list of this leadership. */
-    boolean isCurrent(int shard) {
+    public boolean isCurrent(int shard) {
         return currentShards.get(shard);
+    }
+
+    /** Passes the next shards to {@code checkShard}, and returns whether the takeover has visited all. */
+    public boolean scanNextShards(IntConsumer checkShard) {
+        int shardCount = state.getTopology().getShardsCount();
+        int endShard = Math.min(shardCount, nextScannedShard + LeaderContext.MAX_UNDEFERRED_SHARD_COUNT);
+        while (nextScannedShard < endShard) {
+            checkShard.accept(nextScannedShard++);
+        }
+        isScanComplete = endShard == shardCount;
+        return isScanComplete;
+    }
+
+    boolean isScanComplete() {
+        return isScanComplete;
     }
 
     private Directive createSettings() {

@@ -36,7 +36,7 @@ public record LeaderContext(
         InheritedLists inheritedLists,
         StopPriority stopPriority) {
     /** Fewer shards are all visited within about a millisecond. */
-    private static final int MAX_UNDEFERRED_SHARD_COUNT = 256;
+    static final int MAX_UNDEFERRED_SHARD_COUNT = 256;
 
     public LeaderContext(
             Environment env,
@@ -74,9 +74,10 @@ public record LeaderContext(
         env.tracer().hitProbe(probe);
     }
 
-    /** Returns whether optional work that visits all shards should wait for a later turn. */
+    /** Returns whether optional work that visits all shards should wait for a later turn: for a stop, or until the takeover knows which shards are up to date. */
     public boolean defersShardScans() {
-        return state.getTopology().getShardsCount() > MAX_UNDEFERRED_SHARD_COUNT && stopPriority.isActive();
+        return state.getTopology().getShardsCount() > MAX_UNDEFERRED_SHARD_COUNT
+                && (stopPriority.isActive() || !inheritedLists.isScanComplete());
     }
 
     public WitnessProgress getWitnesses() {

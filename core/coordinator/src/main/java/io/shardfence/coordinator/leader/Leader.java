@@ -202,7 +202,7 @@ public final class Leader implements StateListener {
         jobs.onTick();
         // Before the first lists, so that these do not defer the catch-ups of the previous term.
         jobs.advanceJobs();
-        directives.markOutdatedShards();
+        scanInheritedLists();
         directives.markWitnessesChanged();
     }
 
@@ -503,6 +503,20 @@ public final class Leader implements StateListener {
     @Override
     public void onSettingsChanged() {
         directives.markAllChanged();
+    }
+
+    /** It takes short turns, between which the term's first lists leave and a stop runs. Each shard's next report is checked too. */
+    private void scanInheritedLists() {
+        if (closed) {
+            return;
+        } else if (context.stopPriority().isActive()) {
+            context.env().scheduler().schedule(1, this::scanInheritedLists);
+        } else if (!context.inheritedLists().scanNextShards(directives::markIfOutdated)) {
+            context.env().scheduler().schedule(0, this::scanInheritedLists);
+        } else {
+            balancerDue = true;
+            advanceTask.request();
+        }
     }
 
     private void advancePlacement() {

@@ -155,7 +155,9 @@ public final class DirectiveSender {
 
     /** Gives their first list to the shards that have none of this term, unless that of an earlier term is still current. */
     public void markOutdatedShards() {
-        IntStream.range(0, context.state().getTopology().getShardsCount()).forEach(this::markIfOutdated);
+        IntStream.range(0, context.state().getTopology().getShardsCount())
+                .filter(shard -> !context.inheritedLists().isCurrent(shard))
+                .forEach(this::markIfOutdated);
     }
 
     /** As {@link #markOutdatedShards}, for one shard by its latest report. */

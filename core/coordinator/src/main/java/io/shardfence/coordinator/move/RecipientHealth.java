@@ -67,11 +67,13 @@ public final class RecipientHealth {
             updateTimeMs = context.getNowMs() + UPDATE_INTERVAL_MS;
             avoidedShards.clear();
             Topology topology = context.state().getTopology();
-            if (topology.getShardsList().stream().anyMatch(this::sendsTables)) {
-                addShardsOfAbsentServers(topology);
-                context.liveness().listDegradedShards(topology).stream()
-                        .filter(this::isRebuilding)
-                        .forEach(shard -> avoidedShards.add(shard.getId()));
+            addShardsOfAbsentServers(topology);
+            context.liveness().listDegradedShards(topology).stream()
+                    .filter(this::isRebuilding)
+                    .forEach(shard -> avoidedShards.add(shard.getId()));
+            // This test comes last, because it visits the report of every shard, also in a healthy cluster.
+            if (!avoidedShards.isEmpty() && topology.getShardsList().stream().noneMatch(this::sendsTables)) {
+                avoidedShards.clear();
             }
         }
         return avoidedShards;

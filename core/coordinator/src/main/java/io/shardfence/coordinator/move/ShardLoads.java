@@ -103,14 +103,15 @@ public final class ShardLoads {
         meanBytes = context.getTotalByteCount()
                 / Math.max(1, membership.getLoadSharingShards().size());
         growth.onTick();
+        diskSpace = context.getNowMs() < diskSpaceExpiryMs ? diskSpace : null;
+    }
+
+    /** It visits every replica, so it is computed on demand. A running rebalance does not ask. */
+    public boolean hasUnevenServer() {
         if (context.getNowMs() >= nextDeviationCheckMs) {
             nextDeviationCheckMs = context.getNowMs() + NodeLiveness.HEARTBEAT_INTERVAL_MS;
             hasUnevenServer = ServerDeviations.hasUnevenServer(context, shard -> getWeight(shard) * (double) meanBytes);
         }
-        diskSpace = context.getNowMs() < diskSpaceExpiryMs ? diskSpace : null;
-    }
-
-    public boolean hasUnevenServer() {
         return hasUnevenServer;
     }
 

@@ -5,7 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.stream.IntStream;
+import java.util.Arrays;
 
 /** Measures how fast writes change the shards' sizes. Reports of different age differ by less than that. */
 public final class GrowthMonitor {
@@ -50,10 +50,10 @@ public final class GrowthMonitor {
 
     private Sample takeSample() {
         int shardCount = context.state().getTopology().getShardsCount();
-        return new Sample(
-                context.getNowMs(),
-                LongArrayList.toList(IntStream.range(0, shardCount)
-                        .mapToLong(shard -> context.reports().getByteCount(shard))),
-                IntArrayList.toList(IntStream.range(0, shardCount).map(context.state()::getChunkCount)));
+        long[] byteCounts = new long[shardCount];
+        int[] chunkCounts = new int[shardCount];
+        Arrays.setAll(byteCounts, context.reports()::getByteCount);
+        Arrays.setAll(chunkCounts, context.state()::getChunkCount);
+        return new Sample(context.getNowMs(), LongArrayList.wrap(byteCounts), IntArrayList.wrap(chunkCounts));
     }
 }
