@@ -187,7 +187,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
             return;
         }
         Envelope message = EnvelopeCodec.decodeMessage(frame);
+        // A status is announced on every connection, so it does not show which one the peer's link uses.
         if (!message.hasHistoryStatus()) {
+            link.onFrame(this);
             network.deliverMessage(link.getPeer(), message);
         } else if (!acceptPeerStatus(link.getPeer(), message.getHistoryStatus())) {
             close();

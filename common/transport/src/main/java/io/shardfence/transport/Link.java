@@ -32,6 +32,9 @@ final class Link {
 
     private final Runnable flushTask = this::flush;
     private @Nullable Connection connection;
+    /** The connection that {@link #onFrame} replaced last. Closing it at once could discard frames that are on their way. */
+    private @Nullable Connection replacedConnection;
+
     private LongConsumer byteCounter;
     /** The part of the queued bytes that answers reads, and the part of that which is not yet being written. */
     private long replyBytes;
@@ -94,6 +97,20 @@ final class Link {
             previous.close();
         }
         requestFlush();
+    }
+
+    /**
+     * After a simultaneous open each side sends over the connection that the other has opened. No reply could then carry a TCP
+     * acknowledgement, so each message would cost a second packet. The node with the higher id therefore sends where it receives.
+     */
+    void onFrame(Connection source) {
+        if (source != connection && connection != null && network.getNodeId() > peer) {
+            if (replacedConnection != null && replacedConnection != source) {
+                replacedConnection.close();
+            }
+            replacedConnection = connection;
+            connection = source;
+        }
     }
 
     void onClosed(Connection closed) {

@@ -254,6 +254,10 @@ final class PeerNetwork implements Network {
         eventLoop.execute(() -> scheduler.runLogic(task));
     }
 
+    int getNodeId() {
+        return nodeId;
+    }
+
     boolean carriesTables() {
         return carriesTables;
     }
