@@ -2,12 +2,13 @@ package io.shardfence.storage.rocks.overlay;
 
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.KeyValueStore.FailureRecord;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -23,7 +24,7 @@ public final class Overlay {
     private static final int WRITE_OVERHEAD_BYTES = 112;
 
     /** Newest first, so the first is the open one. */
-    private final ArrayDeque<Batch> batches = new ArrayDeque<>(List.of(new Batch()));
+    private final ArrayDeque<Batch> batches = new ArrayDeque<>(List.of(new Batch(0)));
 
     private final ArrayDeque<Ingestion> ingestions = new ArrayDeque<>();
     private final RowCache cache;
@@ -41,9 +42,10 @@ public final class Overlay {
     }
 
     public void addPoint(byte[] key, byte @Nullable [] value) {
-        cache.invalidateKey(key);
+        long keyHash = cache.hashKey(key);
+        cache.invalidateKey(keyHash);
         Write.Point point = new Write.Point(nextIndex, key, value);
-        Batch batch = addWrite(point, point.getByteCount());
+        Batch batch = addWrite(point, (int) keyHash, point.getByteCount());
         if (batch.isIndexedEagerly) {
             batch.indexNewPoints();
         }
@@ -52,7 +54,7 @@ public final class Overlay {
     public void addRangeDeletion(KeyRange range) {
         cache.invalidateRange(range);
         Write deletion = new Write.RangeDeletion(nextIndex, range);
-        addWrite(deletion, range.start().length + range.end().length)
+        addWrite(deletion, 0, range.start().length + range.end().length)
                 .rangeDeletions
                 .put(range, deletion);
     }
@@ -60,7 +62,7 @@ public final class Overlay {
     public Ingestion addIngestion(
             List<Path> paths, @Nullable FailureRecord failureRecord, Function<Path, Optional<KeyRange>> rangeReader) {
         Ingestion ingestion = new Ingestion(nextIndex, paths, failureRecord, rangeReader);
-        addWrite(ingestion, 0);
+        addWrite(ingestion, 0, 0);
         ingestions.add(ingestion);
         publishedIngestions = List.copyOf(ingestions);
         return ingestion;
@@ -82,7 +84,7 @@ public final class Overlay {
         batch.commitTimeNs = System.nanoTime();
         committedByteCount += batch.byteCount;
         handedOverWriteCount = 0;
-        batches.addFirst(new Batch());
+        batches.addFirst(new Batch(batch.pointIndexes.size()));
         batches.getFirst().isIndexedEagerly = batch.hasLookup;
         return () -> batch.written = true;
     }
@@ -148,12 +150,12 @@ public final class Overlay {
     }
 
     private @Nullable Write findLatestWrite(byte[] key) {
-        Write.Point probe = new Write.Point(0, key, null);
+        int keyHash = (int) cache.hashKey(key);
         for (Batch batch : batches) {
             batch.hasLookup = true;
             batch.isIndexedEagerly = true;
             batch.indexNewPoints();
-            Write point = batch.points.isEmpty() ? null : batch.points.get(probe);
+            Write point = batch.findPoint(key, keyHash);
             RangeMap.Entry<Write> deletion = batch.rangeDeletions.findEntry(key);
             if (deletion != null
                     && (point == null || point.index() < deletion.value().index())) {
@@ -165,9 +167,10 @@ public final class Overlay {
         return null;
     }
 
-    private Batch addWrite(Write write, int byteCount) {
+    private Batch addWrite(Write write, int keyHash, int byteCount) {
         Batch batch = batches.getFirst();
         batch.writes.add(write);
+        batch.keyHashes.add(keyHash);
         batch.byteCount += byteCount + WRITE_OVERHEAD_BYTES;
         newByteCount += byteCount;
         nextIndex++;
@@ -188,14 +191,18 @@ public final class Overlay {
 
     private static final class Batch {
         final List<Write> writes = new ArrayList<>();
-        final Map<Write.Point, Write.Point> points = new HashMap<>();
+        /** For each of {@link #writes}. That of a write which is no point is 0. */
+        final IntArrayList keyHashes = new IntArrayList();
+        /** By key hash, the last index in {@link #writes}. It has no object for each key, which the collector would have to copy. */
+        final Int2IntOpenHashMap pointIndexes;
+
         final RangeMap<Write> rangeDeletions = new RangeMap<>();
         long byteCount;
         long endIndex;
         long commitTimeNs;
         volatile boolean written;
 
-        /** {@link #points} covers this many writes. A store that nobody reads, as on most followers, indexes none. */
+        /** {@link #pointIndexes} covers this many writes. A store that nobody reads, as on most followers, indexes none. */
         int indexedWriteCount;
 
         /** Set if this batch or the previous one has had a lookup, so that steady reads meet no backlog. */
@@ -203,11 +210,25 @@ public final class Overlay {
 
         boolean hasLookup;
 
+        Batch(int expectedKeyCount) {
+            pointIndexes = new Int2IntOpenHashMap(expectedKeyCount);
+        }
+
+        /** Returns the last write of {@code key}. It passes other writes only if another key has the same hash. */
+        Write.@Nullable Point findPoint(byte[] key, int keyHash) {
+            for (int index = pointIndexes.getOrDefault(keyHash, -1); index >= 0; index--) {
+                if (keyHashes.getInt(index) == keyHash
+                        && writes.get(index) instanceof Write.Point point
+                        && Arrays.equals(point.key(), key)) {
+                    return point;
+                }
+            }
+            return null;
+        }
+
         void indexNewPoints() {
             for (; indexedWriteCount < writes.size(); indexedWriteCount++) {
-                if (writes.get(indexedWriteCount) instanceof Write.Point point) {
-                    points.put(point, point);
-                }
+                pointIndexes.put(keyHashes.getInt(indexedWriteCount), indexedWriteCount);
             }
         }
     }

@@ -6,6 +6,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.zip.CRC32C;
 import net.openhft.hashing.LongHashFunction;
@@ -57,6 +58,12 @@ public final class RowCache {
 
     private final long ringBytes;
     private final int bucketCount;
+    /**
+     * The buckets that may have an entry. Most written keys are not cached, such as all of a follower's. Unlike the index, this set
+     * fits in the processor's cache. Only the logic thread uses it.
+     */
+    private final BitSet usedBuckets;
+
     /** For the keys of each stripe, the change count after their last write. */
     private final long[] stripeChangeCounts = new long[STRIPE_COUNT];
 
@@ -89,12 +96,15 @@ public final class RowCache {
         pages = new ByteBuffer[Math.toIntExact(Math.max(2, pageCount))];
         ringBytes = (long) pages.length * PAGE_BYTES;
         bucketCount = Math.toIntExact(ringBytes / BYTES_PER_INDEX_ENTRY / BUCKET_SIZE);
+        usedBuckets = new BitSet(bucketCount + 1);
+        // Clearing a BitSet's highest bit makes it search for the next one.
+        usedBuckets.set(bucketCount);
         indexPages = new AtomicReferenceArray<>(bucketCount * BUCKET_SIZE / ENTRIES_PER_INDEX_PAGE + 1);
     }
 
     /** Returns {@link #MISS}, or the value, which is null for an absent key. */
     public byte @Nullable [] getValue(byte[] key) {
-        long hash = hashFunction.hashBytes(key);
+        long hash = hashKey(key);
         Hit hit = findRecord(key, hash);
         if (hit == null) {
             return MISS;
@@ -109,7 +119,7 @@ public final class RowCache {
 
     /** As {@link #getValue}, on any thread. A record that is due to be appended again is a miss, so that {@link #getValue} gets it next. */
     public byte @Nullable [] peekValue(byte[] key) {
-        long hash = hashFunction.hashBytes(key);
+        long hash = hashKey(key);
         Hit hit = findRecord(key, hash);
         return hit == null
                         || isInChangedRange(key, hit.position())
@@ -126,7 +136,7 @@ public final class RowCache {
 
     /** Adds the result of a read, unless its key may have changed since {@link #getChangeCount} returned {@code startCount}. */
     public void addValue(byte[] key, byte @Nullable [] value, long startCount) {
-        long hash = hashFunction.hashBytes(key);
+        long hash = hashKey(key);
         if (Math.max(rangeChangeCount, stripeChangeCounts[getStripe(hash)]) > startCount || !fitsRecord(key, value)) {
             return;
         }
@@ -134,18 +144,31 @@ public final class RowCache {
         setEntry(hit != null ? hit.entryIndex() : findOldestEntry(hash), appendRecord(key, hash, value));
     }
 
-    /** It reads no record, so that a write costs one cache line. A key that shares the bucket and the tag is evicted too. */
-    void invalidateKey(byte[] key) {
-        long hash = hashFunction.hashBytes(key);
+    /** The seed is secret, so that no client can choose keys that collide. */
+    long hashKey(byte[] key) {
+        return hashFunction.hashBytes(key);
+    }
+
+    /**
+     * {@code hash} is a result of {@link #hashKey}. It reads no record, so that a write costs at most one cache line. A key that shares
+     * the bucket and the tag is evicted too.
+     */
+    void invalidateKey(long hash) {
         stripeChangeCounts[getStripe(hash)] = ++changeCount;
-        if (minValidPosition < endPosition) {
-            int firstIndex = getFirstEntryIndex(hash);
-            for (int entryIndex = firstIndex; entryIndex < firstIndex + BUCKET_SIZE; entryIndex++) {
-                if ((getEntry(entryIndex) & TAG_MASK) == (hash & TAG_MASK)) {
-                    setEntry(entryIndex, 0);
-                }
+        int firstIndex = getFirstEntryIndex(hash);
+        if (!usedBuckets.get(firstIndex / BUCKET_SIZE)) {
+            return;
+        }
+        boolean isUsed = false;
+        for (int entryIndex = firstIndex; entryIndex < firstIndex + BUCKET_SIZE; entryIndex++) {
+            long entry = getEntry(entryIndex);
+            if ((entry & TAG_MASK) == (hash & TAG_MASK)) {
+                setEntry(entryIndex, 0);
+            } else {
+                isUsed |= getPosition(entry) >= minValidPosition;
             }
         }
+        usedBuckets.set(firstIndex / BUCKET_SIZE, isUsed);
     }
 
     void invalidateRange(KeyRange range) {
@@ -275,6 +298,9 @@ public final class RowCache {
     }
 
     private void setEntry(int entryIndex, long entry) {
+        if (entry != 0) {
+            usedBuckets.set(entryIndex / BUCKET_SIZE);
+        }
         ByteBuffer page = indexPages.get(entryIndex / ENTRIES_PER_INDEX_PAGE);
         if (page == null) {
             if (entry == 0) {

@@ -1,7 +1,6 @@
 package io.shardfence.storage.rocks.overlay;
 
 import io.shardfence.protocol.env.KeyRange;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import net.openhft.hashing.LongHashFunction;
 import org.jspecify.annotations.Nullable;
@@ -11,17 +10,12 @@ public sealed interface Write permits Write.Point, Write.RangeDeletion, Ingestio
     /** Orders the writes of a process. It is unrelated to RocksDB's sequence numbers. */
     long index();
 
-    /** Its order and equality are those of its key, so it is its own hash map key. A deletion has no value. The checksum
+    /** Its order and equality are those of its key. A deletion has no value. The checksum
      * dates from its creation, for {@link WriteBatchCheck}. */
     @SuppressWarnings("ArrayRecordComponent")
     record Point(long index, byte[] key, byte @Nullable [] value, int checksum) implements Write, Comparable<Point> {
         public Point(long index, byte[] key, byte @Nullable [] value) {
-            this(
-                    index,
-                    key,
-                    value,
-                    WriteBatchCheck.computeChecksum(
-                            ByteBuffer.wrap(key), value == null ? null : ByteBuffer.wrap(value)));
+            this(index, key, value, WriteBatchCheck.computeChecksum(key, value));
         }
 
         public int getByteCount() {

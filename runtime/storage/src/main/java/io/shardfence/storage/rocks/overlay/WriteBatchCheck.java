@@ -2,7 +2,6 @@ package io.shardfence.storage.rocks.overlay;
 
 import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +20,7 @@ public final class WriteBatchCheck {
     private WriteBatchCheck() {}
 
     /** {@code value} is null for a deletion. */
-    static int computeChecksum(ByteBuffer key, @Nullable ByteBuffer value) {
+    static int computeChecksum(byte[] key, byte @Nullable [] value) {
         CRC32C checksum = new CRC32C();
         checksum.update(value == null ? DELETION : PUT);
         checksum.update(key);
@@ -34,14 +33,19 @@ public final class WriteBatchCheck {
     /** Returns whether the serialized {@code batch} holds all of {@code points} in their order, as they were created. */
     public static boolean containsPoints(byte[] batch, List<Write.Point> points) {
         CodedInputStream input = CodedInputStream.newInstance(batch, HEADER_BYTES, batch.length - HEADER_BYTES);
+        CRC32C checksum = new CRC32C();
         int foundCount = 0;
         try {
             while (foundCount < points.size()) {
                 byte type = input.readRawByte();
-                ByteBuffer key = readString(batch, input);
-                ByteBuffer value = type == DELETION ? null : readString(batch, input);
+                checksum.reset();
+                checksum.update(type);
+                readString(batch, input, checksum);
+                if (type != DELETION) {
+                    readString(batch, input, checksum);
+                }
                 if ((type == DELETION || type == PUT)
-                        && computeChecksum(key, value) == points.get(foundCount).checksum()) {
+                        && (int) checksum.getValue() == points.get(foundCount).checksum()) {
                     foundCount++;
                 }
             }
@@ -51,10 +55,10 @@ public final class WriteBatchCheck {
         return true;
     }
 
-    private static ByteBuffer readString(byte[] batch, CodedInputStream input) throws IOException {
+    private static void readString(byte[] batch, CodedInputStream input, CRC32C checksum) throws IOException {
         int length = input.readRawVarint32();
         int offset = HEADER_BYTES + input.getTotalBytesRead();
         input.skipRawBytes(length);
-        return ByteBuffer.wrap(batch, offset, length);
+        checksum.update(batch, offset, length);
     }
 }

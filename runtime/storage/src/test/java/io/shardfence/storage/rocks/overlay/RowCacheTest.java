@@ -52,7 +52,7 @@ class RowCacheTest {
                     random.nextBytes(value);
                 }
                 model.put(row, value);
-                cache.invalidateKey(createKey(row));
+                cache.invalidateKey(cache.hashKey(createKey(row)));
             } else if (action < 22) {
                 int endRow = row + 1 + random.nextInt(5);
                 model.subMap(row, endRow).clear();
@@ -108,7 +108,7 @@ class RowCacheTest {
             int row = random.nextInt(rowCount);
             int action = random.nextInt(4);
             if (action == 0) {
-                cache.invalidateKey(createKey(row));
+                cache.invalidateKey(cache.hashKey(createKey(row)));
                 versions.incrementAndGet(row);
             } else if (action == 1) {
                 cache.invalidateRange(new KeyRange(createKey(row), createKey(row + 1)));
