@@ -6,6 +6,7 @@ import io.shardfence.protocol.Steps;
 import io.shardfence.protocol.Transactions;
 import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.wire.Operation;
+import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.ShardEntry;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -34,6 +35,10 @@ public final class EntryReads {
      * runs if a value is damaged, because this replica could then compute other rows than its peers.
      */
     public void prefetchEntry(ShardEntry entry, Runnable onReady) {
+        if (hasOnlySets(entry)) {
+            onReady.run();
+            return;
+        }
         Set<ByteString> testedKeys = new LinkedHashSet<>();
         Set<ByteString> valueKeys = new LinkedHashSet<>();
         for (Operation write : entry.getWrites().getOperationsList()) {
@@ -59,6 +64,15 @@ public final class EntryReads {
         released = true;
         state.prefetched.clear();
         reservation.release();
+    }
+
+    private static boolean hasOnlySets(ShardEntry entry) {
+        for (int index = 0; index < entry.getWrites().getOperationsCount(); index++) {
+            if (entry.getWrites().getOperations(index).getKind() != OperationKind.OPERATION_KIND_SET) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private static void collectKeys(Operation write, Set<ByteString> testedKeys, Set<ByteString> valueKeys) {

@@ -20,6 +20,9 @@ public final class ShardHistory {
 
     private ShardEntryId currentEntry = ShardEntryId.getDefaultInstance();
 
+    /** The leadership whose last index is not in the store yet, or 0. */
+    private long unsavedLeadershipId;
+
     ShardHistory(KeyValueStore store) {
         this.store = store;
         TreeMap<Long, Long> idsByLastIndex = new TreeMap<>();
@@ -42,13 +45,23 @@ public final class ShardHistory {
             return;
         }
         currentEntry = createEntryId(leadershipId, index);
+        if (leadershipId != unsavedLeadershipId) {
+            saveChanges();
+            unsavedLeadershipId = leadershipId;
+        }
         lastIndexes.put(leadershipId, index);
-        store.put(
-                StoreKeys.encodeLeadership(leadershipId),
-                ByteBuffer.allocate(Long.BYTES).putLong(index).array());
         if (lastIndexes.size() > MAX_LEADERSHIP_COUNT) {
             store.delete(StoreKeys.encodeLeadership(lastIndexes.firstLongKey()));
             lastIndexes.removeFirstLong();
+        }
+    }
+
+    void saveChanges() {
+        if (unsavedLeadershipId != 0) {
+            store.put(
+                    StoreKeys.encodeLeadership(unsavedLeadershipId),
+                    ByteBuffer.allocate(Long.BYTES).putLong(lastIndexes.get(unsavedLeadershipId)).array());
+            unsavedLeadershipId = 0;
         }
     }
 

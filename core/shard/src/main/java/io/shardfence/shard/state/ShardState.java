@@ -121,6 +121,7 @@ public final class ShardState {
     public void saveChanges() {
         writeRecords.saveChanges();
         samples.saveChanges();
+        history.saveChanges();
         if (checkpointChanged || savedEvictionBound != writeRecords.getEvictionBound()) {
             checkpointChanged = false;
             savedEvictionBound = writeRecords.getEvictionBound();

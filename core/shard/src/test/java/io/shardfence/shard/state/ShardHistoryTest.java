@@ -4,6 +4,8 @@ import static io.shardfence.protocol.wire.MovePhase.MOVE_PHASE_COPY;
 import static io.shardfence.protocol.wire.MovePhase.MOVE_PHASE_FREEZE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardfence.fakes.FakeScheduler;
+import io.shardfence.fakes.FakeStateStore;
 import io.shardfence.protocol.wire.CopyCursor;
 import io.shardfence.protocol.wire.CopyDirective;
 import io.shardfence.protocol.wire.ShardEntryId;
@@ -147,6 +149,20 @@ class ShardHistoryTest {
 
         assertThat(donor.state.getHistory().containsEntry(first)).isFalse();
         assertThat(donor.state.getHistory().containsEntry(second)).isTrue();
+    }
+
+    @Test
+    void entriesOfOneLeadershipCostOneStoreWriteForEachBatch() {
+        FakeStateStore store = FakeStateStore.createEmpty(new FakeScheduler(1));
+        ShardHistory history = new ShardHistory(store);
+        for (long index = 1; index <= 100; index++) {
+            history.beginEntry(1, index);
+        }
+        assertThat(store.getUncommittedByteCount()).isZero();
+
+        history.saveChanges();
+
+        assertThat(new ShardHistory(store).getCurrentEntry()).isEqualTo(history.getCurrentEntry());
     }
 
     /** The ids descend, so that their order in the store is not that of the log. */
