@@ -46,7 +46,9 @@ final class LoadStatistics {
     void recordResult(boolean isWrite, int key, long scheduledNs, DataResult result) {
         long latencyUs = (RunClock.getNowNs() - scheduledNs) / 1_000;
         (isWrite ? writeRecorder : readRecorder).recordValue(latencyUs);
-        if (isWrite) {
+        // updateAndGet writes even an unchanged value, to a cache line that all connections' threads share.
+        EventLog.SlowWrite present = slowestWrite.get();
+        if (isWrite && (present == null || present.latencyUs() < latencyUs)) {
             slowestWrite.updateAndGet(slowest -> slowest != null && slowest.latencyUs() >= latencyUs
                     ? slowest
                     : new EventLog.SlowWrite(scheduledNs, latencyUs, keyPositions.applyAsLong(key)));

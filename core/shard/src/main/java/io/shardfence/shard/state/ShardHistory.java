@@ -60,7 +60,9 @@ public final class ShardHistory {
         if (unsavedLeadershipId != 0) {
             store.put(
                     StoreKeys.encodeLeadership(unsavedLeadershipId),
-                    ByteBuffer.allocate(Long.BYTES).putLong(lastIndexes.get(unsavedLeadershipId)).array());
+                    ByteBuffer.allocate(Long.BYTES)
+                            .putLong(lastIndexes.get(unsavedLeadershipId))
+                            .array());
             unsavedLeadershipId = 0;
         }
     }

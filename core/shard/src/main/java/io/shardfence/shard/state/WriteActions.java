@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The model's Write. Ownership, the freeze and duplicates are all checked here, in log order. */
 public final class WriteActions {
-    private static final Result OK_RESULT = Result.newBuilder().setCode(ResultCode.RESULT_CODE_OK).build();
+    private static final Result OK_RESULT =
+            Result.newBuilder().setCode(ResultCode.RESULT_CODE_OK).build();
 
     private final ShardState state;
     /** Of the changes that the present write has made to the chunks of a copy. */
@@ -130,7 +131,9 @@ public final class WriteActions {
     }
 
     private static Result toResult(ResultCode code) {
-        return code == ResultCode.RESULT_CODE_OK ? OK_RESULT : Result.newBuilder().setCode(code).build();
+        return code == ResultCode.RESULT_CODE_OK
+                ? OK_RESULT
+                : Result.newBuilder().setCode(code).build();
     }
 
     /** Old logs hold such writes. A leader accepts no new one, because all rows but the first would bypass its watches. */
