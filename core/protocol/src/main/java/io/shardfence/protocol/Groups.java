@@ -8,6 +8,9 @@ import io.shardfence.protocol.wire.ReplicaState;
 public final class Groups {
     public static final int COORDINATOR = Limits.MAX_SHARD_COUNT;
 
+    private static final int GROUPS_PER_REBUILD = 32;
+    private static final int MAX_REBUILD_COUNT = 32;
+
     private Groups() {}
 
     /** Returns whether {@code member} is being rebuilt, and is neither paused nor short of disk space. */
@@ -23,5 +26,13 @@ public final class Groups {
 
     public static int getQuorumSize(int voterCount) {
         return voterCount / 2 + 1;
+    }
+
+    /**
+     * Returns a limit on the concurrent rebuilds of small replicas, for a server that hosts {@code groupCount} groups. A rebuild needs
+     * three flushes, and each flush brings nearer a compaction that rewrites files of all those groups.
+     */
+    public static int scaleRebuildLimit(int baseLimit, int groupCount) {
+        return Math.max(baseLimit, Math.min(MAX_REBUILD_COUNT, groupCount / GROUPS_PER_REBUILD));
     }
 }

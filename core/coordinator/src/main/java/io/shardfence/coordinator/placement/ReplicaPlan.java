@@ -2,6 +2,7 @@ package io.shardfence.coordinator.placement;
 
 import io.shardfence.coordinator.context.ServerStates;
 import io.shardfence.coordinator.space.DiskSpace;
+import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.ShardShares;
@@ -25,6 +26,12 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaPlan {
     /** Each new replica receives a whole shard, so this bounds the load on its server. */
     private static final int MAX_NEW_REPLICAS_PER_SERVER = 4;
+
+    /**
+     * Smaller replicas cost their servers flushes rather than bytes, and concurrent ones share those. So a server with hundreds of
+     * replicas takes more of them at once. See journal/bugs/dense-repair.md.
+     */
+    private static final long MAX_SMALL_REPLICA_BYTES = 8 << 20;
 
     private static final int MAX_CHANGE_COUNT = 64;
     private static final int MAX_FORECAST_REPLICA_COUNT = 16;
@@ -150,6 +157,8 @@ final class ReplicaPlan {
         List<ShardInfo> drafts = planner.draftMoves(shards, backlog);
         weights = planner.getForecast().fitShares();
         backlog.targetsByShard().clear();
+        // A server that an optional move keeps busy may be the source of a repair.
+        boolean hasQueuedRepair = hasQueuedChange;
         // The balancer has not yet seen the shares that a new draft brings.
         boolean hasNewDraft =
                 drafts.stream().anyMatch(draft -> !earlier.targetsByShard().containsKey(draft.getId()));
@@ -163,7 +172,7 @@ final class ReplicaPlan {
             ShardInfo shard = snapshot.topology().getShards(draft.getId());
             if (!shard.hasPlannedMove() && !draft.hasPlannedMove()) {
                 backlog.targetsByShard().put(draft.getId(), draft.getTargetReplicasList());
-                if (isDue(shard, draft, hasNewDraft || idleMs < SHRINK_TIMEOUT_MS)) {
+                if (!hasQueuedRepair && isDue(shard, draft, hasNewDraft || idleMs < SHRINK_TIMEOUT_MS)) {
                     dueShards.add(shard.getId());
                     beginDraft(shard, draft);
                 }
@@ -200,13 +209,22 @@ final class ReplicaPlan {
         addChange(draft);
     }
 
+    private int getMaxNewReplicaCount(int server, int shard) {
+        return snapshot.space().getReplicaBytes(shard) > MAX_SMALL_REPLICA_BYTES
+                ? MAX_NEW_REPLICAS_PER_SERVER
+                : Groups.scaleRebuildLimit(
+                        MAX_NEW_REPLICAS_PER_SERVER,
+                        snapshot.space().getShards(server).size());
+    }
+
     /** Leaves out a change that would give a server too many new replicas at once. A later plan makes it. */
     private void addChange(ShardInfo changed) {
         List<Integer> addedServers = changed.getReplicasList()
                 .subList(snapshot.topology().getShards(changed.getId()).getReplicasCount(), changed.getReplicasCount());
         if (changes.size() < MAX_CHANGE_COUNT
                 && addedServers.stream()
-                        .allMatch(server -> newReplicaCounts.get((int) server) < MAX_NEW_REPLICAS_PER_SERVER)) {
+                        .allMatch(server ->
+                                newReplicaCounts.get((int) server) < getMaxNewReplicaCount(server, changed.getId()))) {
             addedServers.forEach(server -> newReplicaCounts.addTo(server, 1));
             changes.add(changed);
         } else {

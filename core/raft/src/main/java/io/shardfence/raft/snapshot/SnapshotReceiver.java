@@ -1,6 +1,7 @@
 package io.shardfence.raft.snapshot;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.env.DiskUsage;
 import io.shardfence.protocol.wire.RaftRebuild;
 import io.shardfence.protocol.wire.RaftSnapshotOpen;
@@ -257,7 +258,8 @@ public final class SnapshotReceiver implements RebuildProgress {
     }
 
     private boolean hasFreeSlot() {
-        return countActiveReceivers(other -> true) < MAX_ACTIVE_GROUPS_PER_HOST;
+        return countActiveReceivers(other -> true)
+                < Groups.scaleRebuildLimit(MAX_ACTIVE_GROUPS_PER_HOST, host.groups.size());
     }
 
     /** The offers of all groups must be valid at once, so their renewals cannot wait for each other. */

@@ -1,6 +1,7 @@
 package io.shardfence.raft.snapshot;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.env.StoreSnapshot;
 import io.shardfence.protocol.wire.RaftOutgoingSnapshot;
@@ -122,7 +123,10 @@ public final class SnapshotSender {
     }
 
     private int getMaxActiveTransferCount(RaftSnapshotOpen open) {
-        return open.hasMaxActiveTransferCount() && group.getApplier().getRowByteCount() > host.budget.tableBytes()
+        if (group.getApplier().getRowByteCount() <= host.budget.tableBytes()) {
+            return Groups.scaleRebuildLimit(MAX_ACTIVE_GROUPS_PER_HOST, host.groups.size()) - 1;
+        }
+        return open.hasMaxActiveTransferCount()
                 ? Math.min(open.getMaxActiveTransferCount(), MAX_ACTIVE_GROUPS_PER_HOST - 1)
                 : MAX_ACTIVE_GROUPS_PER_HOST - 1;
     }
