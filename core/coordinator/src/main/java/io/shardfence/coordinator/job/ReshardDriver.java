@@ -100,7 +100,7 @@ final class ReshardDriver extends JobDriver {
 
     @Override
     public void onDonorReport(TrackedCopy tracked) {
-        if (tracked.catchUpDeferred && tracked.stage.isBefore(MoveStage.FREEZING)) {
+        if (tracked.catchUpDeferred && !tracked.catchingUp && tracked.stage.isBefore(MoveStage.FREEZING)) {
             boolean hasBacklog = tracked.getRemainingByteCount() > 0;
             (hasBacklog ? emptyCatchUps : pendingCatchUps).remove(tracked);
             (hasBacklog ? pendingCatchUps : emptyCatchUps).add(tracked);
@@ -178,11 +178,29 @@ final class ReshardDriver extends JobDriver {
             TrackedCopy tracked = iterator.next();
             if (!needsSlot || (isReachable(tracked.copy.getDonor()) && isReachable(tracked.copy.getRecipient()))) {
                 iterator.remove();
-                tracked.catchUpDeferred = false;
-                opener.setCatchingUp(tracked, needsSlot);
-                directives.markChanged(tracked.copy.getDonor());
+                if (needsSlot) {
+                    takeSlot(tracked);
+                } else {
+                    startCatchUp(tracked);
+                }
             }
         }
+    }
+
+    /** The log orders an OpenMove after the commit whose slot it takes. A catch-up is not logged, so it waits for that commit. */
+    private void takeSlot(TrackedCopy tracked) {
+        long moveId = tracked.moveId;
+        opener.setCatchingUp(tracked, true);
+        opener.runAfterProposedCommits(() -> {
+            if (tracked.catchingUp && tracked.moveId == moveId) {
+                startCatchUp(tracked);
+            }
+        });
+    }
+
+    private void startCatchUp(TrackedCopy tracked) {
+        tracked.catchUpDeferred = false;
+        directives.markChanged(tracked.copy.getDonor());
     }
 
     /** Unlike {@link LeaderContext#isResponsive}, this holds before the shard has answered the first list of this term. */

@@ -8,7 +8,9 @@ import io.shardfence.coordinator.state.Copy;
 import io.shardfence.protocol.wire.CoordinatorAction;
 import io.shardfence.protocol.wire.OpenMove;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -37,6 +39,8 @@ public final class MoveOpener {
     private int unloggedSlotCount;
     private int catchUpCount;
     private int committingSlotCount;
+    /** These run when the latest proposed commit has been applied, and so all earlier ones too. */
+    private List<Runnable> tasksAfterLastCommit = new ArrayList<>();
 
     public MoveOpener(LeaderContext context, Proposer proposer, ShardLoads loads) {
         this.context = context;
@@ -163,9 +167,21 @@ public final class MoveOpener {
     void commitMove(TrackedCopy tracked) {
         int slotCount = tracked.copy.holdsSlot() ? 1 : 0;
         committingSlotCount += slotCount;
-        proposer.submitAction(
-                CoordinatorAction.newBuilder().setCommitMove(tracked.createCommit()),
-                result -> committingSlotCount -= slotCount);
+        List<Runnable> tasks = new ArrayList<>();
+        tasksAfterLastCommit = tasks;
+        proposer.submitAction(CoordinatorAction.newBuilder().setCommitMove(tracked.createCommit()), result -> {
+            committingSlotCount -= slotCount;
+            tasks.forEach(Runnable::run);
+        });
+    }
+
+    /** Runs {@code task} once the proposed commits, whose slots already count as free, have been applied. */
+    public void runAfterProposedCommits(Runnable task) {
+        if (committingSlotCount == 0) {
+            task.run();
+        } else {
+            tasksAfterLastCommit.add(task);
+        }
     }
 
     private void proposeMove(OpenMove open, int slotCount, Consumer<ActionResult> callback) {

@@ -31,7 +31,7 @@ public final class TrackedCopy {
     /** A reshard's copy sends no changes until its driver admits it. */
     public boolean catchUpDeferred;
     /** A scanned copy of a reshard has many changes to send, and holds a slot for that in this leader's memory. */
-    boolean catchingUp;
+    public boolean catchingUp;
 
     /** The transferred bytes when the job's rate was last shared out. */
     long sharedByteCount;
@@ -62,6 +62,11 @@ public final class TrackedCopy {
 
     public boolean holdsSlot() {
         return copy.holdsSlot() || catchingUp;
+    }
+
+    /** Returns whether the copy uses its slot. A catch-up may have the slot of a move whose commit is only proposed. */
+    public boolean usesSlot() {
+        return copy.holdsSlot() || (catchingUp && !catchUpDeferred);
     }
 
     /** The recipient does not count overwritten rows, and the donor's count restarts when it elects a leader. */

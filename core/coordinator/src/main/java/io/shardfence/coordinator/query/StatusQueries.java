@@ -399,7 +399,7 @@ public record StatusQueries(
 
     private static String describePhase(TrackedCopy tracked) {
         return switch (tracked.stage) {
-            case NO_MOVE, COPYING -> tracked.holdsSlot() ? "copying" : "scanned";
+            case NO_MOVE, COPYING -> tracked.usesSlot() ? "copying" : "scanned";
             case CAUGHT_UP -> "caught_up";
             case FREEZING, RECEIPTED, DECIDING -> "frozen";
             case COMMITTED, CLOSING -> "committed";
