@@ -35,6 +35,7 @@ final class ReshardDriver extends JobDriver {
 
     private final Cutover cutover;
     private final DirectiveSender directives;
+    private final CutoverTimes cutoverTimes;
     private final Set<TrackedCopy> unscanned = new LinkedHashSet<>();
     /** The deferred copies on whose move the donor has reported, by whether they have changes to send, which needs a slot. */
     private final Set<TrackedCopy> emptyCatchUps = new LinkedHashSet<>();
@@ -56,6 +57,7 @@ final class ReshardDriver extends JobDriver {
         super(id, context, proposer, opener);
         this.cutover = cutover;
         this.directives = directives;
+        cutoverTimes = new CutoverTimes(context);
     }
 
     @Override
@@ -79,12 +81,16 @@ final class ReshardDriver extends JobDriver {
         resumable.remove(tracked);
         unscanned.remove(tracked);
         endCatchUp(tracked);
+        if (copies.isEmpty() && tracked.copy.isCommitted()) {
+            cutoverTimes.logDurations(id, shards.size());
+        }
     }
 
     @Override
     public void onStageChanged(TrackedCopy tracked, MoveStage previous) {
         stageCounts.merge(previous, -1, Integer::sum);
         stageCounts.merge(tracked.stage, 1, Integer::sum);
+        cutoverTimes.recordStage(tracked.stage);
         if (tracked.stage != MoveStage.COPYING) {
             endCatchUp(tracked);
         }
