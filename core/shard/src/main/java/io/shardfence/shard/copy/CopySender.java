@@ -168,6 +168,19 @@ public final class CopySender {
         return acceptedCursor.getScanComplete() && (isCaughtUp() || !copy.sendsChanges());
     }
 
+    /** Returns whether {@link #advanceCopy}, which must just have run, has nothing to do until another entry is applied. */
+    boolean isIdle() {
+        if (!requests.isEmpty() || isBuilding() || admission.isExhausted() || isCheckingCursor) {
+            return false;
+        }
+        return switch (getState()) {
+            case INACTIVE, CATCH_UP_DEFERRED -> true;
+            case CATCHING_UP -> isCaughtUp() && source.isComplete(cursor);
+            case PREPARE_SENT -> confirmation.getVerdict() != Verdict.PENDING;
+            default -> false;
+        };
+    }
+
     /** Adds what only the donor's leader knows. */
     public void describeProgress(CopyReport.Builder line) {
         CopyWaitReason reason = getWaitReason();
@@ -193,7 +206,7 @@ public final class CopySender {
         line.setAwaitsHashConfirmation(copy.isFrozen() && confirmation.getVerdict() != Verdict.CONFIRMED);
     }
 
-    /** Does whatever is due. It is called after every event that concerns the copy, and on every tick. */
+    /** Does whatever is due. It is called after every event that concerns the copy, and on every tick unless it is idle. */
     void advanceCopy() {
         advanceConfirmation();
         Sent expired = requests.findExpired();

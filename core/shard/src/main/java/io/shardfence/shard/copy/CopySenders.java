@@ -24,6 +24,8 @@ public final class CopySenders {
     private final Long2ObjectLinkedOpenHashMap<CopySender> senders = new Long2ObjectLinkedOpenHashMap<>();
     private final Map<Integer, TableSizeLimit> tableSizeLimits = new TreeMap<>();
     private boolean isNewLeader = true;
+    /** The applied index at which all senders were idle, or -1. Only a further entry ends that. */
+    private long idleIndex = -1;
 
     public CopySenders(
             CopyContext server, ShardState state, Replica replica, ExportDelegator delegator, Runnable onReportChange) {
@@ -96,8 +98,11 @@ public final class CopySenders {
         }
     }
 
-    public void advanceAll() {
-        senders.values().forEach(CopySender::advanceCopy);
+    /** A reshard's copies wait for each other, so a server can have thousands of idle senders. A tick visits none of them. */
+    public void onTick() {
+        if (replica.getAppliedIndex() != idleIndex) {
+            advanceAll();
+        }
     }
 
     public void onDisconnect(int node) {
@@ -108,6 +113,15 @@ public final class CopySenders {
         senders.values().forEach(CopySender::close);
         senders.clear();
         isNewLeader = true;
+    }
+
+    private void advanceAll() {
+        boolean areIdle = true;
+        for (CopySender sender : senders.values()) {
+            sender.advanceCopy();
+            areIdle &= sender.isIdle();
+        }
+        idleIndex = areIdle ? replica.getAppliedIndex() : -1;
     }
 
     private CopySender createSender(Copy copy) {

@@ -23,6 +23,9 @@ final class StagingReporter {
     private final ReplicaTables tables;
     private final DeferredTask reportTask;
     private long repeatTimeMs = Long.MIN_VALUE;
+    /** The applied index at which no copy had a gap or was scanned by tables, or -1. */
+    private long idleIndex = -1;
+
     private boolean closed;
 
     StagingReporter(ServerContext server, ShardState state, Replica replica, ReplicaTables tables) {
@@ -38,7 +41,7 @@ final class StagingReporter {
     }
 
     void onTick(long nowMs) {
-        if (nowMs >= repeatTimeMs) {
+        if (nowMs >= repeatTimeMs && replica.getAppliedIndex() != idleIndex) {
             sendReport();
         }
     }
@@ -49,18 +52,22 @@ final class StagingReporter {
 
     private void sendReport() {
         repeatTimeMs = server.getNowMs() + REPEAT_INTERVAL_MS;
+        idleIndex = -1;
         if (closed || replica.getLeader() == 0) {
             return;
         }
         StagingReport.Builder report = StagingReport.newBuilder();
+        boolean isIdle = true;
         for (Copy copy : state.getCopies().getAllWithSegments()) {
             CopyGap gap = state.getCopies().findGap(copy.getId());
+            isIdle &= gap == null && !isScannedByTables(copy);
             if (gap != null) {
                 report.addCopies(describeCopy(copy).setGap(gap));
             } else if (isScannedByTables(copy) && ensureDurable(copy)) {
                 report.addCopies(describeCopy(copy));
             }
         }
+        idleIndex = isIdle ? replica.getAppliedIndex() : -1;
         if (report.getCopiesCount() > 0) {
             report.setShard(state.getShard())
                     .setIncarnation(replica.getIncarnation(server.env().nodeId()));

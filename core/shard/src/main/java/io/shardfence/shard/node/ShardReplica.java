@@ -480,7 +480,7 @@ final class ShardReplica implements StateMachine {
         followerExports.deleteExpired(nowMs);
         if (replica.isLeader()) {
             delegator.onTick();
-            senders.advanceAll();
+            senders.onTick();
             loadDriver.advanceLoad();
             operations.retrySlowedWrites();
             reporter.onTick(nowMs);
