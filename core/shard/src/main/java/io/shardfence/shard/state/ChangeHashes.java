@@ -85,11 +85,9 @@ public final class ChangeHashes {
         }
     }
 
-    void deleteHashes(Copy copy) {
+    void deleteHashes(Copy copy, DeletionBatch deletions) {
         if (copy.changeHash.getEntryCount() > 0) {
-            KeyRange range =
-                    StoreKeys.encodeRange(StoreKeys.CHANGE_HASH, copy.getId(), RowCursor.getDefaultInstance(), -1);
-            state.store.deleteRange(range.start(), range.end());
+            deletions.addId(StoreKeys.CHANGE_HASH, copy.getId());
         }
     }
 

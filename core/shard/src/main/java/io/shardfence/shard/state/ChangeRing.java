@@ -51,10 +51,9 @@ final class ChangeRing {
         }
     }
 
-    void deleteChanges(Copy copy) {
+    void deleteChanges(Copy copy, DeletionBatch deletions) {
         if (copy.changeCount > firstStoredIndex) {
-            KeyRange range = getRange(copy, 0);
-            store.deleteRange(range.start(), range.end());
+            deletions.addId(StoreKeys.CHANGE_SLOT, copy.getId());
         }
     }
 

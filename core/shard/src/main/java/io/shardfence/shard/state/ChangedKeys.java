@@ -67,10 +67,9 @@ final class ChangedKeys {
         return change;
     }
 
-    void deleteChanges(Copy copy) {
+    void deleteChanges(Copy copy, DeletionBatch deletions) {
         if (copy.changeCount > 0) {
-            KeyRange range = getRange(copy, RowCursor.getDefaultInstance());
-            store.deleteRange(range.start(), range.end());
+            deletions.addId(StoreKeys.CHANGED_KEY, copy.getId());
         }
     }
 }

@@ -20,9 +20,11 @@ public final class DirectiveActions {
     private static final Logger LOG = LoggerFactory.getLogger(DirectiveActions.class);
 
     private final ShardState state;
+    private final DeletionBatch deletions;
 
     public DirectiveActions(ShardState state) {
         this.state = state;
+        deletions = new DeletionBatch(state);
     }
 
     /** Returns false if the term fence refuses the directive, which changes nothing, or if the directive begins an ownership check. */
@@ -62,6 +64,7 @@ public final class DirectiveActions {
         }
         state.adoptChecksumMarker(directive);
         dropAbsentCopies(directive);
+        deletions.deleteMerged();
         state.splitChunks(chunkCount);
         updateOpenCopies(directive, keepsReceipts);
     }
@@ -123,6 +126,7 @@ public final class DirectiveActions {
         dropAbsentCopies(directive);
         state.splitChunks(directive.getChunkCount());
         repair.alignOwnership(this::discardRows);
+        deletions.deleteSeparately();
         state.adoptChecksumMarker(directive);
         updateOpenCopies(directive, keepsReceipts);
     }
@@ -276,15 +280,14 @@ public final class DirectiveActions {
 
     private void endCopy(Copy copy) {
         state.copies.releaseChunks(copy);
-        state.changedKeys.deleteChanges(copy);
-        state.changeRing.deleteChanges(copy);
-        state.changeHashes.deleteHashes(copy);
+        state.changedKeys.deleteChanges(copy, deletions);
+        state.changeRing.deleteChanges(copy, deletions);
+        state.changeHashes.deleteHashes(copy, deletions);
         copy.releaseRecentChanges();
     }
 
     private void discardRows(Extent extent) {
-        KeyRange rows = StoreKeys.encodeRows(extent, state.getSpace());
-        state.store.deleteRange(rows.start(), rows.end());
+        deletions.addRows(extent);
         state.samples.clear(extent.start(), extent.end());
     }
 
@@ -292,9 +295,7 @@ public final class DirectiveActions {
         if (copy.batchCount == 0) {
             return;
         }
-        long storageId = state.getStorageId(copy, copy.cursor.getUsesTables());
-        state.store.deleteRange(
-                StoreKeys.encodeId(StoreKeys.ROW, storageId), StoreKeys.encodeId(StoreKeys.ROW, storageId + 1));
+        deletions.addId(StoreKeys.ROW, state.getStorageId(copy, copy.cursor.getUsesTables()));
         copy.ranges.forEach(range -> state.samples.clear(range.getStart(), range.getEnd()));
         // After a rollback of the donor, a later copy may bring an older row with the key of one of these records.
         // A copy of data directory 5, whose cursor names no change, did not store their versions.
