@@ -54,8 +54,8 @@ public final class Cutover {
     }
 
     public void freezeMove(TrackedCopy tracked) {
-        enterFreeze(tracked);
         directives.markChanged(tracked.copy.getDonor());
+        enterFreeze(tracked);
     }
 
     public void abortMove(TrackedCopy tracked, boolean dropsCopy) {
@@ -149,6 +149,11 @@ public final class Cutover {
     private void enterFreeze(TrackedCopy tracked) {
         tracked.setStage(MoveStage.FREEZING);
         tracked.freezeDirected = true;
+        if (tracked.copy.isReshard()) {
+            // After a failover the recipient also needs a list, because a receipt counts only in its own term.
+            directives.prioritizeList(tracked.copy.getDonor());
+            directives.prioritizeList(tracked.copy.getRecipient());
+        }
         tracked.lastProgressMs = context.getNowMs();
     }
 

@@ -32,6 +32,12 @@ public final class DirectiveSender {
     /** A setting or an aborted job changes hundreds of lists, and a stop must not wait for all of them. */
     private static final int MAX_LISTS_PER_TURN = 32;
 
+    /**
+     * The users of a reshard's range wait for the last of thousands of urgent lists. In short turns those would alternate with the reports
+     * that answer them. This is far below the failure timeout.
+     */
+    private static final long MAX_URGENT_TURN_US = 30_000;
+
     /** A slow leader sees every list unacknowledged, and must not answer that with a message to every replica of the cluster. */
     private static final int MAX_RESENDS_PER_TICK = 32;
 
@@ -139,6 +145,14 @@ public final class DirectiveSender {
         idleShards.removeShard(donor);
         urgentShards.addLast(donor);
         flushTask.request();
+    }
+
+    /** Users wait for the list of {@code shard}, if one is queued. */
+    void prioritizeList(int shard) {
+        if (ordinaryShards.containsShard(shard)) {
+            ordinaryShards.removeShard(shard);
+            urgentShards.addLast(shard);
+        }
     }
 
     public void markAllChanged() {
@@ -301,6 +315,9 @@ public final class DirectiveSender {
         boolean isDeferring =
                 queuedCount > MAX_LISTS_PER_TURN && context.stopPriority().isActive();
         sendLists(Math.min(MAX_LISTS_PER_TURN, isDeferring ? urgentShards.getSize() : queuedCount));
+        if (!isDeferring) {
+            sendUrgentLists();
+        }
         if (canSend() && getQueuedCount() > 0 && !continuationScheduled) {
             continuationScheduled = true;
             context.env().scheduler().schedule(1, () -> {
@@ -317,6 +334,13 @@ public final class DirectiveSender {
     /** A leader that has entered a later term may already have applied entries that its own term must not list. */
     private boolean canSend() {
         return !closed && context.replica().getTerm() == context.term();
+    }
+
+    private void sendUrgentLists() {
+        long endUs = context.env().scheduler().getNowUs() + MAX_URGENT_TURN_US;
+        while (!urgentShards.isEmpty() && canSend() && context.env().scheduler().getNowUs() < endUs) {
+            sendLists(Math.min(MAX_LISTS_PER_TURN, urgentShards.getSize()));
+        }
     }
 
     private void sendLists(int listCount) {

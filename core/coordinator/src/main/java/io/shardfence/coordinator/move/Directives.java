@@ -50,7 +50,14 @@ final class Directives {
             directive.setOwnershipCorrection(
                     createCorrection(context.state().map, shard, doubtId).setTimeUs(context.getNowUs()));
         }
-        copies.forEach(tracked -> directive.addCopies(createCopyDirective(tracked, shard, doubtId != 0)));
+        boolean namesGroups = Topologies.getClusterVersion(topology) >= VersionRange.VERSION_9;
+        for (TrackedCopy tracked : copies) {
+            CopyDirective.Builder listed = createCopyDirective(tracked, shard, doubtId != 0);
+            if (namesGroups && tracked.copy.isReshard() && tracked.copy.getRecipient() == shard) {
+                listed.setCutoverGroup(tracked.copy.getJob().hashCode() | Integer.MIN_VALUE);
+            }
+            directive.addCopies(listed);
+        }
         return directive.build();
     }
 
@@ -74,7 +81,7 @@ final class Directives {
         return correction;
     }
 
-    private static CopyDirective createCopyDirective(TrackedCopy tracked, int shard, boolean needsRanges) {
+    private static CopyDirective.Builder createCopyDirective(TrackedCopy tracked, int shard, boolean needsRanges) {
         Copy copy = tracked.copy;
         CopyDirective.Builder directive = CopyDirective.newBuilder()
                 .setCopyId(copy.getId())
@@ -93,7 +100,7 @@ final class Directives {
                 directive.addRanges(ChunkSpace.createRange(copy.getRangeStart(index), copy.getRangeEnd(index)));
             }
         }
-        return directive.build();
+        return directive;
     }
 
     private static MovePhase getPhase(TrackedCopy tracked) {

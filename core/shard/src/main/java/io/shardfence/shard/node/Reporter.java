@@ -38,6 +38,9 @@ final class Reporter {
     private long reportNumber;
     private long lastReportMs;
     private long nextBroadcastMs = Long.MIN_VALUE;
+    /** The applied index at which no copy was sending, or -1. A copy begins to send only with an entry. */
+    private long waitingIndex = -1;
+
     private long broadcastByteCount;
     private long targetTopologyVersion = -1;
     private Directive proposedDirective = Directive.getDefaultInstance();
@@ -110,8 +113,13 @@ final class Reporter {
             return false;
         }
         boolean includesWaiting = elapsedMs >= ReportIntervals.getWaitingIntervalMs(shardCount);
-        return state.getCopies().getAll().stream()
+        if (!includesWaiting && replica.getAppliedIndex() == waitingIndex) {
+            return false;
+        }
+        boolean isDue = state.getCopies().getAll().stream()
                 .anyMatch(copy -> copy.getMoveId() != 0 && (includesWaiting || isSending(copy)));
+        waitingIndex = isDue ? -1 : replica.getAppliedIndex();
+        return isDue;
     }
 
     /** The recipient of a scanned copy counts as waiting, because the donor reports the progress of a catch-up. */

@@ -219,7 +219,7 @@ final class ShardReplica implements StateMachine {
         listener.onEntryApplied(accepted);
         if (replica.isLeader() && entry.hasDirective()) {
             actOnAppliedState();
-        } else if (replica.isLeader() && (entry.getCopy().hasPrepare() || entry.hasFailedCopyId())) {
+        } else if (replica.isLeader() && needsReport(entry)) {
             reporter.requestReport();
         }
         if (replica.isLeader() && state.getFence().hasLoad() && !entry.hasWrites()) {
@@ -231,6 +231,13 @@ final class ShardReplica implements StateMachine {
         }
         followerExports.answerHashRequests(index);
         recordLoopTime(entry, startUs);
+    }
+
+    /** A report lists all copies, so one for each Prepare of a reshard would cost the square of their number. */
+    private boolean needsReport(ShardEntry entry) {
+        return entry.hasFailedCopyId()
+                || (entry.getCopy().hasPrepare()
+                        && !state.getCopies().awaitsGroup(entry.getCopy().getCopyId()));
     }
 
     /** Catching up is not charged, because it must keep pace with users' writes. */

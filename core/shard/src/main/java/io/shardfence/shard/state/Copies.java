@@ -69,6 +69,20 @@ public final class Copies {
         return limit;
     }
 
+    /** Returns whether the copy {@code copyId} is prepared, but commits only together with another one here that is not. */
+    public boolean awaitsGroup(long copyId) {
+        Copy prepared = findById(copyId);
+        if (prepared == null || prepared.state != CopyState.COPY_STATE_PREPARED) {
+            return false;
+        }
+        int group = prepared.directive.getCutoverGroup();
+        return group != 0
+                && findGap(copyId) == null
+                && copiesById.values().stream()
+                        .anyMatch(copy ->
+                                copy.state == CopyState.COPY_STATE_COPYING && copy.directive.getCutoverGroup() == group);
+    }
+
     public @Nullable CopyGap findGap(long copyId) {
         return gaps.isEmpty() ? null : gaps.get(copyId);
     }
