@@ -189,7 +189,7 @@ public final class CopySender {
         boolean started = acceptedCursor.getScanComplete() || acceptedCursor.hasScanCursor();
         line.setScanned(acceptedCursor.getScanComplete())
                 .setSentByteCount(acceptedByteCount)
-                .setRemainingByteCount(unscannedBytes + (started ? source.estimateChangeBytes(cursor) : 0))
+                .setRemainingByteCount(unscannedBytes + (started ? source.estimateBacklogBytes(cursor) : 0))
                 .setWaitReason(reason)
                 .setAwaitingCredit(recipientWait == CopyWaitReason.COPY_WAIT_REASON_NONE
                         && !probeNeeded
@@ -668,6 +668,7 @@ public final class CopySender {
     }
 
     private void markCaughtUp() {
+        source.onCaughtUp();
         admission.resetCredit();
         if (copy.sendsChanges() && !isCaughtUp()) {
             caughtUpMoveId = copy.getMoveId();

@@ -61,6 +61,10 @@ final class ChangedKeys {
                         .array());
         // The row's own key is a view that retains its whole log entry.
         Change change = new Change(StoreKeys.decodeKey(storeKey), changeIndex, rowBytes, checksum);
+        if (copy.changeSample == null) {
+            copy.changeSample = new ChangeSample(changeIndex);
+        }
+        copy.changeSample.addChange(row.key(), rowBytes);
         if (copy.recentChanges != null) {
             copy.recentChanges.addChange(change);
         }

@@ -54,6 +54,10 @@ public final class Copy {
     @Nullable
     RecentChanges recentChanges;
 
+    /** Local: absent until the first change since this replica opened the copy, or since it caught up under this leader. */
+    @Nullable
+    ChangeSample changeSample;
+
     Copy(int shard, StoredCopy stored) {
         directive = stored.getDirective();
         outgoing = directive.getDonor() == shard;

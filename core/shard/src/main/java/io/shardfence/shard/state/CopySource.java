@@ -142,6 +142,21 @@ public final class CopySource {
         return Math.min(copy.byteCount + Math.max(0, copy.growthBytes), changeCount * copy.getMeanChangeBytes());
     }
 
+    /** As {@link #estimateChangeBytes}, but a key that was written repeatedly during a hold counts once. */
+    public long estimateBacklogBytes(CopyCursor cursor) {
+        long byteCount = estimateChangeBytes(cursor);
+        return copy.changeSample == null || !cursor.getDeleteCursor().isEmpty()
+                ? byteCount
+                : Math.min(
+                        byteCount,
+                        Math.max(1, copy.changeSample.estimateBytesFrom(cursor.getChangeCount(), copy.getMeanChangeBytes())));
+    }
+
+    /** The recipient has all but the latest changes, so earlier ones no longer count in {@link #estimateBacklogBytes}. */
+    public void onCaughtUp() {
+        copy.changeSample = null;
+    }
+
     /**
      * Builds the batch that follows {@code from}, one at a time. The callback may run within the call. Its batch is
      * null if the export failed or the replica is damaged.
