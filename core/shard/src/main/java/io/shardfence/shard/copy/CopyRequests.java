@@ -88,7 +88,7 @@ final class CopyRequests {
     @Nullable
     Sent findExpired() {
         Sent oldest = inFlight.peek();
-        if (oldest == null || server.getNowMs() - Math.max(oldest.sendTimeMs(), lastPendingReplyMs) < timeoutMs) {
+        if (oldest == null || server.getNowMs() - Math.max(oldest.sendTimeMs(), lastPendingReplyMs) < timeoutMs || isQueued(oldest)) {
             return null;
         }
         recordDuration(oldest);
@@ -106,7 +106,10 @@ final class CopyRequests {
         } while (sent.request().getRequestId() != reply.getRequestId());
         if (reply.getAccepted() && !isTableScan(sent.request())) {
             recordDuration(sent);
-            timeoutMs = Math.min(MAX_TIMEOUT_MS, MIN_TIMEOUT_MS + 4 * (server.getNowMs() - sent.sendTimeMs()));
+            timeoutMs = computeTimeoutMs(server.getNowMs() - sent.sendTimeMs());
+            if (sent.request().getUrgent()) {
+                server.copyScheduler().getUrgentReplies().recordReply(sent.node(), sent.sendTimeMs(), server.getNowMs());
+            }
         }
         return answered;
     }
@@ -115,6 +118,17 @@ final class CopyRequests {
         while (!inFlight.isEmpty()) {
             takeOldest();
         }
+    }
+
+    /** Returns whether the node still accepts the urgent requests of other copies, and those take about as long as {@code sent} has. */
+    private boolean isQueued(Sent sent) {
+        long nowMs = server.getNowMs();
+        long latencyMs = server.copyScheduler().getUrgentReplies().getLatencyMs(sent.node(), nowMs - timeoutMs);
+        return sent.request().getUrgent() && nowMs - sent.sendTimeMs() < computeTimeoutMs(latencyMs);
+    }
+
+    private static long computeTimeoutMs(long latencyMs) {
+        return Math.min(MAX_TIMEOUT_MS, MIN_TIMEOUT_MS + 4 * latencyMs);
     }
 
     private void recordDuration(Sent sent) {

@@ -46,6 +46,7 @@ public final class CopyScheduler {
     private final DeferredTask sendTask;
     private final BatchWindow window = new BatchWindow();
     private final SharedCredit sharedCredit = new SharedCredit();
+    private final UrgentReplies urgentReplies = new UrgentReplies();
     private final RecentChangesBudget recentChangesBudget = new RecentChangesBudget();
     private long inFlightBytes;
     private int followerExportCount;
@@ -69,6 +70,10 @@ public final class CopyScheduler {
 
     SharedCredit getSharedCredit() {
         return sharedCredit;
+    }
+
+    UrgentReplies getUrgentReplies() {
+        return urgentReplies;
     }
 
     public EventLoopShare getLoopShare() {
