@@ -91,7 +91,7 @@ public final class ScriptedShard {
         }
     }
 
-    static Operation.Builder createWrite(long sequence, String key, String value) {
+    public static Operation.Builder createWrite(long sequence, String key, String value) {
         return Operation.newBuilder()
                 .setKind(OperationKind.OPERATION_KIND_SET)
                 .setSession(1)
@@ -123,7 +123,7 @@ public final class ScriptedShard {
         return new DirectiveActions(state).applyDirective(directive.build());
     }
 
-    ResultCode writeRow(Operation.Builder operation) {
+    public ResultCode writeRow(Operation.Builder operation) {
         prefetchEntry(ShardEntry.newBuilder().setWrites(DataRequest.newBuilder().addOperations(operation)));
         return new WriteActions(state).applyWrite(operation.build()).getCode();
     }
