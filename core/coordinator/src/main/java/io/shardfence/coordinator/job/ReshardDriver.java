@@ -20,6 +20,7 @@ import java.util.EnumMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -42,7 +43,8 @@ final class ReshardDriver extends JobDriver {
 
     private final Set<TrackedCopy> pendingCatchUps = new LinkedHashSet<>();
     private final IntRBTreeSet donors = new IntRBTreeSet();
-    private final Set<TrackedCopy> awaitingSlot = new LinkedHashSet<>();
+    private final ScanOrder scanOrder = new ScanOrder();
+    private final Set<TrackedCopy> awaitingSlot = new TreeSet<>(scanOrder);
     private final Set<TrackedCopy> resumable = new LinkedHashSet<>();
     private final IntRBTreeSet shards = new IntRBTreeSet();
     private final EnumMap<MoveStage, Integer> stageCounts = new EnumMap<>(MoveStage.class);
@@ -63,6 +65,7 @@ final class ReshardDriver extends JobDriver {
     @Override
     public void addCopy(TrackedCopy tracked) {
         super.addCopy(tracked);
+        scanOrder.addCopy(tracked);
         if (!tracked.copy.isScanned()) {
             unscanned.add(tracked);
         }
@@ -78,6 +81,7 @@ final class ReshardDriver extends JobDriver {
         super.removeCopy(tracked);
         stageCounts.merge(tracked.stage, -1, Integer::sum);
         awaitingSlot.remove(tracked);
+        scanOrder.removeCopy(tracked);
         resumable.remove(tracked);
         unscanned.remove(tracked);
         endCatchUp(tracked);
