@@ -34,6 +34,9 @@ final class ReshardDriver extends JobDriver {
     /** A report may be this much older than two intervals. An older CAUGHT_UP may have been revoked, or its sender may be down. */
     private static final long MAX_REPORT_DELAY_MS = 300;
 
+    /** While all waiting catch-ups are of saturated or unreachable shards, a search among them is repeated this rarely. */
+    private static final long CATCH_UP_SEARCH_INTERVAL_MS = 50;
+
     private final Cutover cutover;
     private final DirectiveSender directives;
     private final CutoverTimes cutoverTimes;
@@ -42,12 +45,14 @@ final class ReshardDriver extends JobDriver {
     private final Set<TrackedCopy> emptyCatchUps = new LinkedHashSet<>();
 
     private final Set<TrackedCopy> pendingCatchUps = new LinkedHashSet<>();
+    private final CatchUpLoads catchUpLoads = new CatchUpLoads();
     private final IntRBTreeSet donors = new IntRBTreeSet();
     private final ScanOrder scanOrder = new ScanOrder();
     private final Set<TrackedCopy> awaitingSlot = new TreeSet<>(scanOrder);
     private final Set<TrackedCopy> resumable = new LinkedHashSet<>();
     private final IntRBTreeSet shards = new IntRBTreeSet();
     private final EnumMap<MoveStage, Integer> stageCounts = new EnumMap<>(MoveStage.class);
+    private long nextCatchUpSearchMs = Long.MIN_VALUE;
 
     ReshardDriver(
             String id,
@@ -138,8 +143,11 @@ final class ReshardDriver extends JobDriver {
     @Override
     public void admitCatchUps(ActiveJob job) {
         if (unscanned.isEmpty()) {
-            admitCatchUps(emptyCatchUps, false, job);
-            admitCatchUps(pendingCatchUps, true, job);
+            emptyCatchUps.forEach(this::startCatchUp);
+            emptyCatchUps.clear();
+            if (context.getNowMs() >= nextCatchUpSearchMs) {
+                admitPendingCatchUps(job);
+            }
         }
     }
 
@@ -182,18 +190,21 @@ final class ReshardDriver extends JobDriver {
                 && shards.intStream().allMatch(context::isResponsive);
     }
 
-    private void admitCatchUps(Set<TrackedCopy> queue, boolean needsSlot, ActiveJob job) {
-        Iterator<TrackedCopy> iterator = queue.iterator();
-        while (iterator.hasNext() && (!needsSlot || hasFreeSlot(job))) {
+    private void admitPendingCatchUps(ActiveJob job) {
+        Iterator<TrackedCopy> iterator = pendingCatchUps.iterator();
+        while (iterator.hasNext() && hasFreeSlot(job)) {
             TrackedCopy tracked = iterator.next();
-            if (!needsSlot || (isReachable(tracked.copy.getDonor()) && isReachable(tracked.copy.getRecipient()))) {
+            int server = context.reports().getLeaderNode(tracked.copy.getDonor());
+            if (!catchUpLoads.isSaturated(server)
+                    && isReachable(tracked.copy.getDonor())
+                    && isReachable(tracked.copy.getRecipient())) {
                 iterator.remove();
-                if (needsSlot) {
-                    takeSlot(tracked);
-                } else {
-                    startCatchUp(tracked);
-                }
+                catchUpLoads.addCatchUp(tracked, server);
+                takeSlot(tracked);
             }
+        }
+        if (!pendingCatchUps.isEmpty() && hasFreeSlot(job)) {
+            nextCatchUpSearchMs = context.getNowMs() + CATCH_UP_SEARCH_INTERVAL_MS;
         }
     }
 
@@ -222,6 +233,9 @@ final class ReshardDriver extends JobDriver {
     private void endCatchUp(TrackedCopy tracked) {
         emptyCatchUps.remove(tracked);
         pendingCatchUps.remove(tracked);
+        if (catchUpLoads.removeCatchUp(tracked)) {
+            nextCatchUpSearchMs = Long.MIN_VALUE;
+        }
         opener.setCatchingUp(tracked, false);
     }
 
