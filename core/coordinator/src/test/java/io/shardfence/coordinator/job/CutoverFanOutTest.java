@@ -26,8 +26,8 @@ class CutoverFanOutTest {
     private record SentList(long timeUs, Directive directive) {}
 
     CutoverFanOutTest() {
-        cluster.network.addFilter((sender, receiver, lane, message) ->
-                !message.hasDirective() || lists.add(new SentList(cluster.scheduler.getNowUs(), message.getDirective())));
+        cluster.network.addFilter((sender, receiver, lane, message) -> !message.hasDirective()
+                || lists.add(new SentList(cluster.scheduler.getNowUs(), message.getDirective())));
         cluster.runSuccessfully(Commands.createReshard("job", "0%..100%", DONOR_COUNT));
         cluster.releaseInitialHold();
         cluster.waitUntilCommitted("job");

@@ -88,7 +88,9 @@ final class CopyRequests {
     @Nullable
     Sent findExpired() {
         Sent oldest = inFlight.peek();
-        if (oldest == null || server.getNowMs() - Math.max(oldest.sendTimeMs(), lastPendingReplyMs) < timeoutMs || isQueued(oldest)) {
+        if (oldest == null
+                || server.getNowMs() - Math.max(oldest.sendTimeMs(), lastPendingReplyMs) < timeoutMs
+                || isQueued(oldest)) {
             return null;
         }
         recordDuration(oldest);
@@ -108,7 +110,9 @@ final class CopyRequests {
             recordDuration(sent);
             timeoutMs = computeTimeoutMs(server.getNowMs() - sent.sendTimeMs());
             if (sent.request().getUrgent()) {
-                server.copyScheduler().getUrgentReplies().recordReply(sent.node(), sent.sendTimeMs(), server.getNowMs());
+                server.copyScheduler()
+                        .getUrgentReplies()
+                        .recordReply(sent.node(), sent.sendTimeMs(), server.getNowMs());
             }
         }
         return answered;

@@ -1,10 +1,8 @@
 package io.shardfence.shard.state;
 
 import com.google.protobuf.ByteString;
-import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.VersionRange;
 import io.shardfence.protocol.wire.ChangeHash;
-import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.ShardEntryId;
 import java.nio.ByteBuffer;
 import java.util.List;

@@ -79,8 +79,8 @@ public final class Copies {
         return group != 0
                 && findGap(copyId) == null
                 && copiesById.values().stream()
-                        .anyMatch(copy ->
-                                copy.state == CopyState.COPY_STATE_COPYING && copy.directive.getCutoverGroup() == group);
+                        .anyMatch(copy -> copy.state == CopyState.COPY_STATE_COPYING
+                                && copy.directive.getCutoverGroup() == group);
     }
 
     public @Nullable CopyGap findGap(long copyId) {

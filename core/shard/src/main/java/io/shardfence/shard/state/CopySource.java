@@ -149,7 +149,10 @@ public final class CopySource {
                 ? byteCount
                 : Math.min(
                         byteCount,
-                        Math.max(1, copy.changeSample.estimateBytesFrom(cursor.getChangeCount(), copy.getMeanChangeBytes())));
+                        Math.max(
+                                1,
+                                copy.changeSample.estimateBytesFrom(
+                                        cursor.getChangeCount(), copy.getMeanChangeBytes())));
     }
 
     /** The recipient has all but the latest changes, so earlier ones no longer count in {@link #estimateBacklogBytes}. */

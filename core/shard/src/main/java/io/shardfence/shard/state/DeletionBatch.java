@@ -57,7 +57,8 @@ final class DeletionBatch {
             while (index < deletions.size() && canMerge(first, deletions.get(index), usedIds)) {
                 last = deletions.get(index++);
             }
-            deleteRange(canMerge(first, last, usedIds) ? encodeIds(first.table(), first.id(), last.id()) : first.range());
+            deleteRange(
+                    canMerge(first, last, usedIds) ? encodeIds(first.table(), first.id(), last.id()) : first.range());
         }
         deletions.clear();
     }

@@ -1,7 +1,6 @@
 package io.shardfence.shard.state;
 
 import io.shardfence.protocol.PositionSet;
-import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.wire.ChunkRange;
 import io.shardfence.protocol.wire.CopyDirective;
 import io.shardfence.protocol.wire.CopyState;

@@ -63,7 +63,8 @@ class DeletionBatchTest {
     void donorKeepsTheChunksThatItDoesNotGiveAway() {
         applyDirective(streamIds().map(id -> createIncoming(id, MovePhase.MOVE_PHASE_COMMITTED)));
         for (MovePhase phase : List.of(MovePhase.MOVE_PHASE_FREEZE, MovePhase.MOVE_PHASE_COMMITTED)) {
-            applyDirective(streamIds().filter(chunk -> chunk != 15).map(chunk -> createCopy(100 + chunk, 1, chunk, phase)));
+            applyDirective(
+                    streamIds().filter(chunk -> chunk != 15).map(chunk -> createCopy(100 + chunk, 1, chunk, phase)));
         }
 
         assertThat(listStorageIds()).containsExactly(15L);
@@ -79,7 +80,8 @@ class DeletionBatchTest {
         prepareCopy(50, streamIds().toList());
         applyDirective(Stream.of(whole.setPhase(MovePhase.MOVE_PHASE_COMMITTED).build()));
         for (MovePhase phase : List.of(MovePhase.MOVE_PHASE_FREEZE, MovePhase.MOVE_PHASE_COMMITTED)) {
-            applyDirective(streamIds().filter(chunk -> chunk != 15).map(chunk -> createCopy(100 + chunk, 1, chunk, phase)));
+            applyDirective(
+                    streamIds().filter(chunk -> chunk != 15).map(chunk -> createCopy(100 + chunk, 1, chunk, phase)));
         }
 
         List<ByteString> keys = new ArrayList<>();
