@@ -1,5 +1,6 @@
 package io.shardfence.cli.backup;
 
+import io.shardfence.protocol.CutPause;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.backup.Backup;
 import io.shardfence.api.backup.BackupCut;
@@ -150,11 +151,12 @@ public final class BackupCommand extends ChangeCommand {
             long startNs = System.nanoTime();
             hold.placeHold();
             StatusReply status = admin.getBriefStatus();
-            boolean oneInstant = cut.takeCut(status, destination.getMaxPause(), getTimeout());
+            CutPause pause = new CutPause(destination.createSpec().build(), 0, status.getShardCount());
+            boolean oneInstant = cut.takeCut(status, pause, getTimeout());
             hold.releaseUnbrokenHold();
             holdMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs);
             if (!oneInstant) {
-                throw Failures.createRetryable(describeMissedInstant());
+                throw Failures.createRetryable(describeMissedInstant(pause));
             }
             return status;
         }
@@ -173,9 +175,9 @@ public final class BackupCommand extends ChangeCommand {
                 "connect");
     }
 
-    private String describeMissedInstant() {
+    private static String describeMissedInstant(CutPause pause) {
         return "in every attempt, a write followed the cut of its shard before that was confirmed; if round trips or log syncs are slow, raise --max-pause from "
-                + Durations.formatMillis(destination.getMaxPause().toMillis());
+                + Durations.formatMillis(pause.getPauseMs());
     }
 
     private void printReport(Map<String, Object> tree, String text) {

@@ -36,10 +36,10 @@ final class DestinationOptions {
             paramLabel = "DURATION",
             converter = Durations.class,
             description =
-                    "How long one attempt at the cut may pause writes, up to 4s (default: 200ms, which a job raises up to 1.5s if cuts need that).")
+                    "How long one attempt at the cut may pause writes, up to 4s (default: 200ms, raised up to 1.5s for thousands of shards or if cuts need that).")
     private @Nullable Duration maxPause;
 
-    Duration getMaxPause() {
+    private Duration getMaxPause() {
         return maxPause == null ? DEFAULT_MAX_PAUSE : maxPause;
     }
 

@@ -1,5 +1,8 @@
 package io.shardfence.config;
 
+import org.jspecify.annotations.Nullable;
+import java.io.ByteArrayInputStream;
+import java.nio.ByteBuffer;
 import io.shardfence.protocol.Defaults;
 import io.shardfence.protocol.Limits;
 import java.io.IOException;
@@ -43,6 +46,11 @@ final class ClusterFileParser {
             "storage_memory_mib");
     private static final List<String> SHARD_KEYS = List.of("id", "weight", "replicas");
 
+    /** A server reads its file again for each repository task, and a file with thousands of shards is slow to parse. */
+    private static volatile @Nullable ParsedFile lastParsed;
+
+    private record ParsedFile(Path path, ByteBuffer contents, ClusterFile file) {}
+
     private ClusterFileParser() {}
 
     static ClusterFile parseFile(Path path) {
@@ -54,13 +62,20 @@ final class ClusterFileParser {
                 throw new ConfigException(
                         "the file is larger than the limit of " + ClusterFile.MAX_FILE_BYTES + " bytes");
             }
+            byte[] contents = input.readNBytes(ClusterFile.MAX_FILE_BYTES + 1);
+            ParsedFile parsed = lastParsed;
+            if (parsed != null && parsed.path().equals(path) && parsed.contents().equals(ByteBuffer.wrap(contents))) {
+                return parsed.file();
+            }
             LoadSettings settings = LoadSettings.builder()
                     .setCodePointLimit(ClusterFile.MAX_FILE_BYTES)
                     .build();
-            return readFile(
+            ClusterFile file = readFile(
                     path,
                     YamlValue.readDocument(
-                            new Parse(settings).parseInputStream(input).iterator()));
+                            new Parse(settings).parseInputStream(new ByteArrayInputStream(contents)).iterator()));
+            lastParsed = new ParsedFile(path, ByteBuffer.wrap(contents), file);
+            return file;
         } catch (NoSuchFileException e) {
             throw new ConfigException("cluster file " + path + " does not exist", e);
         } catch (IOException e) {

@@ -42,6 +42,16 @@ class ClusterFileTest {
     private Path directory;
 
     @Test
+    void parsesAFileAgainOnlyIfItsContentsHaveChanged() throws IOException {
+        ClusterFile file = loadClusterFile(TEXT);
+        assertThat(file.readCurrentFile()).isSameAs(file);
+
+        Files.writeString(file.path(), TEXT.replace("chunks: 100", "chunks: 200"));
+
+        assertThat(file.readCurrentFile().chunkCount()).isEqualTo(200);
+    }
+
+    @Test
     void loadsValuesAndDefaults() throws IOException {
         ClusterFile file = loadClusterFile(TEXT);
         assertThat(file.getNode("s"))

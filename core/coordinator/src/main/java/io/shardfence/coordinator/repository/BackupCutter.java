@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.repository;
 
+import io.shardfence.protocol.CutPause;
 import io.shardfence.coordinator.context.DriverRecords;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.state.CoordinatorProbe;
@@ -34,9 +35,6 @@ import org.jspecify.annotations.Nullable;
  * at the cut that was interrupted, with its hold.
  */
 final class BackupCutter {
-    /** Between attempts, writes run for this many times as long as they may have paused. */
-    private static final int DELAY_PER_PAUSE = 4;
-
     private static final String REQUEST_RECORD = "prepare-request";
     private static final String PREPARED_RECORD = "prepared";
     /** Its number is that of the first shard which may not have accepted the backup's row version. */
@@ -60,7 +58,7 @@ final class BackupCutter {
         context = driver.context;
         records = driver.records;
         spec = job.getRecord().getCommand().getBackup();
-        pause = new CutPause(spec, context.state().backups.getNextCutPauseMs());
+        pause = new CutPause(spec, context.state().backups.getNextCutPauseMs(), context.state().getTopology().getShardsCount());
         state = BackupState.newBuilder()
                 .setFull(spec.getFull())
                 .setLostCutCount(previous.getLostCutCount())
@@ -174,7 +172,8 @@ final class BackupCutter {
      */
     private void beginAttempt() {
         CutAttempts.Builder attempts = editAttempts();
-        long delayMs = DELAY_PER_PAUSE * (long) pause.getPauseMs();
+        // With a fixed delay, leader changes of the same period would interrupt every attempt.
+        long delayMs = pause.getDelayMs() + context.env().random().nextLong(pause.getDelayMs() / 2 + 1);
         saveAttempts(attempts.setAttemptCount(attempts.getAttemptCount() + 1)
                 .setNextAttemptMs(records.getClockMs() + pause.getPauseMs() + delayMs)
                 // The delay after an interrupted attempt is no wait for a shard.
@@ -243,10 +242,11 @@ final class BackupCutter {
     private void repeatAttempt(CutRounds.Result result) {
         boolean isHeld = findHold().isPresent();
         int failedPauseMs = pause.getPauseMs();
+        long delayMs = pause.getDelayMs();
         boolean raisesPause = !result.oneInstant() && pause.recordFailure(result.durationMs());
         CutAttempts.Builder attempts = editAttempts()
                 .clearUnfinishedStartMs()
-                .setNextAttemptMs(records.getClockMs() + DELAY_PER_PAUSE * (long) failedPauseMs);
+                .setNextAttemptMs(records.getClockMs() + delayMs);
         pause.saveFailures(attempts);
         saveAttempts(attempts);
         if (raisesPause) {

@@ -76,12 +76,21 @@ final class BackupUploads {
                 .sorted(Comparator.comparing((Integer server) -> server != firstServer)
                         .thenComparing(server -> !driver.hasAccess(server)))
                 .toList();
+        // A record that was lost with its leader is of an upload that had only just begun.
+        boolean[] isFirstCall = {
+            driver.job.logsRecords()
+                    && driver.records.findRecord(WorkItems.getRecordId(shard)).isEmpty()
+        };
         RemoteWork.startWork(
                 scope,
                 WorkItems.getRecordId(shard),
                 servers,
                 driver.job.getTimeoutMs(),
-                () -> createCall(shard),
+                () -> {
+                    JobCall.Builder call = createCall(shard, isFirstCall[0]);
+                    isFirstCall[0] = false;
+                    return call;
+                },
                 new RemoteWork.Listener() {
                     private long byteCount;
 
@@ -122,8 +131,8 @@ final class BackupUploads {
                 });
     }
 
-    private JobCall.Builder createCall(int shard) {
-        UploadCut.Builder upload = UploadCut.newBuilder()
+    private JobCall.Builder createCall(int shard, boolean isFirstUpload) {
+        UploadCut.Builder upload = UploadCut.newBuilder().setIsFirstUpload(isFirstUpload)
                 .setRepository(driver.job.getAccess())
                 .setBaseRowVersion(state.getFullShardsList().contains(shard) ? 0 : state.getBaseRowVersion())
                 .setIsSoleReplica(scope.listLiveReplicas(shard).size() == 1

@@ -28,6 +28,7 @@ final class CallScope {
     private final Map<Long, Integer> serversByTask = new TreeMap<>();
 
     private boolean closed;
+    private boolean hasOpenBatch;
 
     CallScope(RunningJob job, ServerCalls calls) {
         this.job = job;
@@ -102,9 +103,20 @@ final class CallScope {
         continueLoop(0, count, action, onEnd);
     }
 
+    /** As {@link #forEachIndex}, but sends no call before the last index. One such loop runs at a time. */
+    void forEachIndexInBatch(int count, IntConsumer action, Runnable onEnd) {
+        hasOpenBatch = true;
+        calls.beginBatch();
+        forEachIndex(count, action, () -> {
+            endBatch();
+            onEnd.run();
+        });
+    }
+
     /** The tasks run on, and keep their results, until {@link #cancelTasks}. */
     void close() {
         closed = true;
+        endBatch();
     }
 
     void cancelTasks() {
@@ -115,6 +127,13 @@ final class CallScope {
     static JobCall.Builder createCall(int shard, BackupQuery.Builder query) {
         return JobCall.newBuilder()
                 .setQuery(ShardQuery.newBuilder().setShard(shard).setBackup(query));
+    }
+
+    private void endBatch() {
+        if (hasOpenBatch) {
+            hasOpenBatch = false;
+            calls.endBatch();
+        }
     }
 
     private void cancelTask(long taskId, int server) {

@@ -99,26 +99,29 @@ final class CutRounds {
     }
 
     void start() {
-        runRound(this::prepareShard, this::cutShards);
+        runRound(this::prepareShard, () -> {}, this::cutShards);
         scope.scheduleAction(LEADER_CHECK_INTERVAL_MS, this::callNewLeaders);
     }
 
     private void cutShards() {
-        pauseStartMs = scope.getContext().getNowMs();
-        runRound(this::cutShard, () -> runRound(this::confirmShard, this::resumeReplicas));
+        runRound(this::cutShard, () -> pauseStartMs = scope.getContext().getNowMs(), () -> runRound(this::confirmShard, () -> {}, this::resumeReplicas));
     }
 
     private void resumeReplicas() {
         pauseEndMs = scope.getContext().getNowMs();
         runRound(
                 shard -> scope.notifyReplicas(request.getBackupId(), shard, CutAction.CUT_ACTION_RESUME),
+ () -> {},
                 () -> finishAttempt(Outcomes.createOk().build()));
     }
 
-    private void runRound(IntConsumer shardAction, Runnable next) {
+    private void runRound(IntConsumer shardAction, Runnable onSent, Runnable next) {
         onRoundEnd = next;
         pendingCount = 1;
-        scope.forEachIndex(shardCount, shardAction, this::endCall);
+        scope.forEachIndexInBatch(shardCount, shardAction, () -> {
+            onSent.run();
+            endCall();
+        });
     }
 
     private void endCall() {

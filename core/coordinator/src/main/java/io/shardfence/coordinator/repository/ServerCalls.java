@@ -36,6 +36,7 @@ final class ServerCalls {
     private final Set<Integer> silentServers = new TreeSet<>();
 
     private long lastCallId;
+    private int openBatchCount;
 
     private record Call(int server, Consumer<@Nullable JobReply> callback, Scheduler.Cancellable timer) {}
 
@@ -63,6 +64,16 @@ final class ServerCalls {
         flushTask.request();
     }
 
+    /** Until the matching {@link #endBatch}, no call is sent. So the calls of several turns share one message for each server. */
+    void beginBatch() {
+        openBatchCount++;
+    }
+
+    void endBatch() {
+        openBatchCount--;
+        flushTask.request();
+    }
+
     /** Drops the queued calls at the end of a leadership. Its tasks then keep running for the next leader. */
     void dropQueuedCalls() {
         queuesByServer.clear();
@@ -85,6 +96,9 @@ final class ServerCalls {
     }
 
     private void flushCalls() {
+        if (openBatchCount > 0) {
+            return;
+        }
         Iterator<Map.Entry<Integer, Queue<JobCall>>> entries =
                 queuesByServer.entrySet().iterator();
         for (int count = 0; count < MAX_SERVERS_PER_TURN && entries.hasNext(); count++) {

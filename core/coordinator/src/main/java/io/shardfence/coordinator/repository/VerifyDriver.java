@@ -17,6 +17,11 @@ final class VerifyDriver extends StagedDriver {
     /** Each item reads the backup's layers again, so more items would cost more than a failover repeats. */
     static final int ITEMS_PER_SERVER = 4;
 
+    /** Each item reads about 100 bytes for each shard and layer, so beyond this many, an item must have {@link #MIN_ITEM_BYTES} of files. */
+    private static final int MAX_SMALL_ITEM_COUNT = 256;
+
+    private static final long MIN_ITEM_BYTES = 16 << 20;
+
     private final VerifySpec spec;
 
     VerifyDriver(RunningJob job, ServerCalls calls) {
@@ -36,11 +41,15 @@ final class VerifyDriver extends StagedDriver {
         runTask(RepositoryTask.newBuilder().setPlanVerify(spec), planned -> {
             VerifyPlan.Builder plan = VerifyPlan.newBuilder()
                     .setBackup(planned.getResult().getBackup())
-                    .setItemCount(
-                            ITEMS_PER_SERVER * Math.max(1, listUsableServers().size()));
+                    .setItemCount(countItems(listUsableServers().size(), planned.getResult().getBackup().getTotalByteCount()));
             endStage(
                     createStep(RepositoryJobState.newBuilder().setStage(READING).setVerify(plan)));
         });
+    }
+
+    static int countItems(int serverCount, long byteCount) {
+        return (int) Math.min(
+                ITEMS_PER_SERVER * Math.max(1L, serverCount), Math.max(MAX_SMALL_ITEM_COUNT, byteCount / MIN_ITEM_BYTES));
     }
 
     private void runItems(VerifyPlan plan, boolean records) {

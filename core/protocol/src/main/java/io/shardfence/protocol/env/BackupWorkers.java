@@ -31,8 +31,16 @@ public interface BackupWorkers {
     /** Verifications and merges charge {@code limit} for the bytes that they read. */
     default void limitReads(TokenBucket limit) {}
 
-    /** {@code deleteVersions} are those that {@code reader} can read besides the rows. */
-    record CutSource(ShardCut cut, boolean incremental, List<Integer> deleteVersions, CutReader reader) {}
+    /**
+     * {@code deleteVersions} are those that {@code reader} can read besides the rows. With {@code isFirstUpload}, the upload does not look
+     * for the files of an earlier one, which at worst repeats its work.
+     */
+    record CutSource(
+            ShardCut cut, boolean incremental, List<Integer> deleteVersions, CutReader reader, boolean isFirstUpload) {
+        public CutSource(ShardCut cut, boolean incremental, List<Integer> deleteVersions, CutReader reader) {
+            this(cut, incremental, deleteVersions, reader, false);
+        }
+    }
 
     interface CutReader {
         /** Reads the keys that were deleted at {@code deleteVersion}, or rows if that is 0. One read runs at a time. */

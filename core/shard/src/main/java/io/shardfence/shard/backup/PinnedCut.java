@@ -113,7 +113,7 @@ final class PinnedCut {
             upload = workers.startUpload(
                     entry.getBackupId(),
                     request.getRepository(),
-                    createSource(request.getBaseRowVersion()),
+                    createSource(request),
                     update -> progress = update);
         }
         return reported;
@@ -197,14 +197,16 @@ final class PinnedCut {
         }
     }
 
-    private CutSource createSource(int baseRowVersion) {
+    private CutSource createSource(UploadCut request) {
+        int baseRowVersion = request.getBaseRowVersion();
         boolean incremental = rows.hasChangesFrom(baseRowVersion);
         int minVersion = incremental ? baseRowVersion : 0;
         return new CutSource(
                 cut,
                 incremental,
                 incremental ? rows.listDeleteVersions(minVersion) : List.of(),
-                (deleteVersion, from, onPage) -> readPage(minVersion, deleteVersion, from, onPage));
+                (deleteVersion, from, onPage) -> readPage(minVersion, deleteVersion, from, onPage),
+ request.getIsFirstUpload());
     }
 
     private void readPage(int minVersion, int deleteVersion, RowCursor from, Consumer<CutPage> onPage) {

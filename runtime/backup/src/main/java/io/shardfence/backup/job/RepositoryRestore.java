@@ -1,5 +1,6 @@
 package io.shardfence.backup.job;
 
+import io.shardfence.backup.repository.ListingCheck;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.backup.KeyCounter;
@@ -51,7 +52,7 @@ public final class RepositoryRestore implements RestoreSource {
         AdminClient admin = jobs.admin();
         this.repository = repository;
         this.manifest = manifest;
-        FileCheck.checkLayers(repository, manifest.getLayersList());
+        ListingCheck.checkLayers(repository, manifest.getLayersList());
         reader = new BackupReader(repository, manifest);
         pins = new RestorePins(admin, repository, notices);
         this.acceptsUnpinned = acceptsUnpinned;

@@ -1,5 +1,6 @@
 package io.shardfence.backup.job;
 
+import io.shardfence.backup.store.ObjectStore;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.backup.repository.Catalog;
 import io.shardfence.backup.repository.JobMarkers;
@@ -57,6 +58,8 @@ public final class ServerWorkers implements BackupWorkers {
     /** For the other tasks, which must not wait for one that hangs on another repository. {@code ServerTasks} bounds their number. They are short and have timeouts, so they run at normal priority. */
     private final ExecutorService taskThreads = Executors.newCachedThreadPool(ServerWorkers::createTaskThread);
 
+    private final SharedRepository sharedRepository = new SharedRepository();
+
     private volatile @Nullable TokenBucket readLimit;
 
     private interface Work {
@@ -82,10 +85,11 @@ public final class ServerWorkers implements BackupWorkers {
                 source.incremental(),
                 source.deleteVersions(),
                 (deleteVersion, from, onPage) ->
-                        logicExecutor.execute(() -> source.reader().readPage(deleteVersion, from, onPage)));
+                        logicExecutor.execute(() -> source.reader().readPage(deleteVersion, from, onPage)),
+source.isFirstUpload());
         return startWork(access, listener, (repository, reporter) -> {
             // Another replica may have finished while the coordinator had no leader.
-            if (new Catalog(repository)
+            if (source.isFirstUpload() || new Catalog(repository)
                     .findPart(backupId, source.cut().getShard())
                     .isEmpty()) {
                 new PartWriter(repository, backupId, forwarding, MAX_FILE_BYTES).writePart(reporter);
@@ -112,7 +116,7 @@ public final class ServerWorkers implements BackupWorkers {
                 task.getRepository(),
                 progress -> listener.accept(progress, Objects.requireNonNull(result.get())),
                 reporter -> {
-                    WorkProgress.Builder progress = runWork(task.getRepository(), work, reporter);
+                    WorkProgress.Builder progress = runWork(task.getRepository(), false, work, reporter);
                     // The command can be repeated with --local, so its job does not wait for a mount.
                     return progress.setRejected(progress.getLacksRepository()
                             && (task.hasPlanVerify() || task.hasPlanPrune() || task.hasPlanMerge()));
@@ -131,7 +135,9 @@ public final class ServerWorkers implements BackupWorkers {
     }
 
     private Scheduler.Cancellable startWork(RepositoryAccess access, Consumer<WorkProgress> listener, Work work) {
-        return startTask(threads, access, listener, reporter -> runWork(access, work, reporter));
+        // A directory's mount can change between two uploads, and its check is cheap.
+        boolean sharesRepository = access.getLocation().startsWith(ObjectStore.S3_SCHEME);
+        return startTask(threads, access, listener, reporter -> runWork(access, sharesRepository, work, reporter));
     }
 
     private Scheduler.Cancellable startTask(
@@ -195,22 +201,30 @@ public final class ServerWorkers implements BackupWorkers {
                         cause.getClass() == IOException.class ? String.valueOf(cause.getMessage()) : cause.toString());
     }
 
-    private static WorkProgress.Builder runWork(
-            RepositoryAccess access, Work work, Consumer<WorkProgress.Builder> reporter) {
+    private WorkProgress.Builder runWork(
+            RepositoryAccess access, boolean sharesRepository, Work work, Consumer<WorkProgress.Builder> reporter) {
         try {
-            Repository repository;
+            Optional<SharedRepository.Entry> shared = sharesRepository ? sharedRepository.acquireEntry(access) : Optional.empty();
+            SharedRepository.Entry entry;
             try {
-                repository = openRepository(access);
+                entry = shared.isPresent() ? shared.get() : sharedRepository.createEntry(access, openRepository(access));
             } catch (AdminException e) {
                 return createMissingRepository(e.getOutcome().getReason())
                         .setRefusesLocation(Repository.hasAnyBackup(access));
             }
-            try (repository) {
-                if (!access.getMarker().isEmpty() && !JobMarkers.hasMarker(repository, access.getMarker())) {
+            boolean hasFailed = true;
+            try {
+                if (shared.isEmpty() && !access.getMarker().isEmpty() && !JobMarkers.hasMarker(entry.repository, access.getMarker())) {
                     return createMissingRepository(access.getLocation()
                             + " lacks a file that the command has written; does this server see a copy?");
+                } else if (shared.isEmpty() && sharesRepository) {
+                    entry.share();
                 }
-                return work.run(repository, reporter).setComplete(true);
+                WorkProgress.Builder progress = work.run(entry.repository, reporter);
+                hasFailed = false;
+                return progress.setComplete(true);
+            } finally {
+                entry.release(hasFailed);
             }
         } catch (AdminException e) {
             return WorkProgress.newBuilder()

@@ -1,5 +1,6 @@
 package io.shardfence.backup.repository;
 
+import java.util.Arrays;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
@@ -50,8 +51,14 @@ public final class BlobReader {
         return bytes;
     }
 
+    /** {@code bytes} are those of the file from {@code offset} on, and include the blob. */
+    <T> T decodeBlob(BlobReference reference, byte[] bytes, long offset, Parser<T> parser) {
+        int start = (int) (reference.getOffset() - offset);
+        return decodeBlob(reference, Arrays.copyOfRange(bytes, start, start + reference.getLength()), parser);
+    }
+
     /** Overwrites {@code blob}. */
-    <T> T decodeBlob(BlobReference reference, byte[] blob, Parser<T> parser) {
+    private <T> T decodeBlob(BlobReference reference, byte[] blob, Parser<T> parser) {
         byte[] message;
         try {
             message = codec.decodeBlob(blob, reference.getFile(), reference.getOffset());

@@ -49,6 +49,11 @@ final class CheckedStore {
         return store.listFiles(directory);
     }
 
+    /** As {@link #listAvailableFiles}, for {@link ObjectStore#listFilesWithPrefix}. */
+    NavigableMap<String, Long> listAvailableFilesWithPrefix(String namePrefix) throws IOException {
+        return store.listFilesWithPrefix(namePrefix);
+    }
+
     /** Returns the complete listings of {@code directories}, taken in that order. */
     List<List<String>> listDirectories(List<String> directories) throws IOException {
         for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
@@ -73,14 +78,18 @@ final class CheckedStore {
         throw new IOException("cannot open every one of the directories " + directories + " in " + location);
     }
 
+    /** Proves nothing, so a later step must find the file. The check only keeps a missing mount from filling the disk below it. */
     void writeFile(String name, ByteString contents) throws IOException {
-        checkHeader();
+        if (!location.startsWith(ObjectStore.S3_SCHEME)) {
+            checkHeader();
+        }
         store.writeFile(name, contents);
     }
 
     /** Also fails if the location was another directory only during the write. */
     void writeAndReadBack(String name, ByteString contents) throws IOException {
-        writeFile(name, contents);
+        checkHeader();
+        store.writeFile(name, contents);
         requireWritten(name);
     }
 

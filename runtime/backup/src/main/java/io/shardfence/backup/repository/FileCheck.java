@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
 public final class FileCheck {
     private static final int READ_BYTES = 8 << 20;
 
-    /** The check of a part is two small requests, so its thread mostly waits. A restore's command checks thousands. */
+    /** The check of a part is two small requests, so its thread mostly waits. */
     private static final int CHECK_THREAD_COUNT = 64;
 
     private FileCheck() {}
@@ -76,13 +76,14 @@ public final class FileCheck {
         }
     }
 
-    /** A request to S3 costs as much time as a megabyte, so consecutive blocks share one. */
+    /** A request to S3 costs as much time as a megabyte, so consecutive blocks share one, and those of a small file that of its index. */
     private static void readFile(Repository repository, BlobReference index, RowCounter counter)
             throws IOException, InterruptedException {
         BlobReader blobs = repository.getBlobReader();
-        byte[] window = {};
-        long windowOffset = 0;
-        for (BlobSpan span : blobs.readBlob(index, BlockIndex.parser()).getBlocksList()) {
+        long fileSize = FileBuffer.getFileSize(index);
+        long windowOffset = fileSize <= READ_BYTES ? 0 : index.getOffset();
+        byte[] window = blobs.readBytes(index.getFile(), windowOffset, (int) (fileSize - windowOffset));
+        for (BlobSpan span : blobs.decodeBlob(index, window, windowOffset, BlockIndex.parser()).getBlocksList()) {
             BlobReference block =
                     span.getBlob().toBuilder().setFile(index.getFile()).build();
             if (Thread.interrupted()) {
@@ -93,8 +94,7 @@ public final class FileCheck {
                 window = blobs.readBytes(index.getFile(), windowOffset, (int)
                         Math.max(block.getLength(), Math.min(READ_BYTES, index.getOffset() - windowOffset)));
             }
-            int start = (int) (block.getOffset() - windowOffset);
-            blobs.decodeBlob(block, Arrays.copyOfRange(window, start, start + block.getLength()), RowList.parser())
+            blobs.decodeBlob(block, window, windowOffset, RowList.parser())
                     .getRowsList()
                     .forEach(row -> {
                         blobs.checkRow(index.getFile(), Positions.hashKey(row.getKey()), row);

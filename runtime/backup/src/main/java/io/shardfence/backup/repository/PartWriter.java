@@ -1,5 +1,8 @@
 package io.shardfence.backup.repository;
 
+import io.shardfence.protocol.wire.BlobSpan;
+import java.util.stream.Stream;
+import java.util.Optional;
 import com.google.protobuf.ByteString;
 import io.shardfence.api.backup.Failures;
 import io.shardfence.api.backup.ParallelTasks;
@@ -27,7 +30,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Uploads one shard's cut. After each data file it records its progress in the repository, from which any replica
+ * Uploads one shard's cut. After each full data file it records its progress in the repository, from which any replica
  * continues. Two writers of one part only repeat work: every version of the progress names complete files of the same cut.
  */
 public final class PartWriter {
@@ -54,6 +57,9 @@ public final class PartWriter {
     private final SlabPool slabs = new SlabPool();
     private DataFile file;
     private long storedRowCount;
+    private boolean hasProgressFile;
+    /** Of the files that this writer has stored since its last progress record. */
+    private long unrecordedByteCount;
 
     /** Of the last row in the current run. */
     private @Nullable ByteString previousKey;
@@ -61,7 +67,7 @@ public final class PartWriter {
     private long previousPosition;
 
     /** {@code progress} is true once this file and all earlier ones are written. */
-    private record PendingFile(Future<?> write, BackupPart progress, Runnable slabRelease) {}
+    private record PendingFile(Future<?> write, int byteCount, BackupPart progress, Runnable slabRelease) {}
 
     /** The reader of {@code source} is called on this thread, and may call back on any. */
     public PartWriter(Repository repository, String backupId, CutSource source, int maxFileBytes) {
@@ -75,9 +81,11 @@ public final class PartWriter {
 
     /** {@code onPage} receives the rows that are in the repository, and the bytes that this writer has scanned. */
     public void writePart(Consumer<WorkProgress.Builder> onPage) throws IOException, InterruptedException {
-        repository
-                .findAvailableRecord(getProgressFile(), BackupPart.parser())
-                .ifPresentOrElse(part::mergeFrom, this::addRuns);
+        Optional<BackupPart> progress = source.isFirstUpload()
+                ? Optional.empty()
+                : repository.findAvailableRecord(getProgressFile(), BackupPart.parser());
+        progress.ifPresentOrElse(part::mergeFrom, this::addRuns);
+        hasProgressFile = progress.isPresent();
         try {
             writeRuns(onPage);
             awaitFiles(0);
@@ -172,7 +180,7 @@ public final class PartWriter {
             repository.writeFile(finished);
             return null;
         });
-        pendingFiles.add(new PendingFile(write, part.build(), slabs.sealSlabs()));
+        pendingFiles.add(new PendingFile(write, finished.getContents().size(), part.build(), slabs.sealSlabs()));
 
         file = createDataFile();
     }
@@ -182,8 +190,14 @@ public final class PartWriter {
             PendingFile oldest = pendingFiles.remove();
             ParallelTasks.awaitTask(oldest.write());
             oldest.slabRelease().run();
-            repository.writeRecord(getProgressFile(), oldest.progress());
-            storedRowCount = oldest.progress().getRowCount();
+            unrecordedByteCount += oldest.byteCount();
+            // The record and its deletion would be half of a small shard's requests.
+            if (unrecordedByteCount >= maxFileBytes) {
+                hasProgressFile = true;
+                repository.writeRecord(getProgressFile(), oldest.progress());
+                storedRowCount = oldest.progress().getRowCount();
+                unrecordedByteCount = 0;
+            }
         }
     }
 
@@ -194,23 +208,26 @@ public final class PartWriter {
                         .addAllChunks(source.cut().getChunksList())
                         .setCut(source.cut().toBuilder().clearChunks())
                         .build());
-        repository.store.deleteFile(getProgressFile());
+        if (hasProgressFile) {
+            repository.store.deleteFile(getProgressFile());
+        }
     }
 
     /** Writes the list of the files of {@code part}, and returns its summary without chunks. */
     static PartSummary.Builder writePartFile(Repository repository, String directory, BackupPart part)
             throws IOException {
         BlobReference reference = repository.writeRecord(FileBuffer.createUniqueName(directory + "/part"), part);
-        long dataByteCount = part.getRunsList().stream()
-                .flatMap(run -> run.getFilesList().stream())
-                .mapToLong(span -> FileBuffer.getFileSize(span.getBlob()))
-                .sum();
+        List<BlobReference> lastBlobs = Stream.concat(
+                        Stream.of(reference),
+                        part.getRunsList().stream().flatMap(run -> run.getFilesList().stream()).map(BlobSpan::getBlob))
+                .toList();
         return PartSummary.newBuilder()
                 .setPart(reference)
                 .setIncremental(part.getIncremental())
                 .setUnconfirmed(part.getUnconfirmed())
                 .setRowCount(part.getRowCount())
-                .setStoredByteCount(dataByteCount + reference.getLength());
+                .setStoredByteCount(lastBlobs.stream().mapToLong(FileBuffer::getFileSize).sum())
+ .setFileListHash(lastBlobs.stream().mapToLong(blob -> ListingCheck.hashFile(blob.getFile(), FileBuffer.getFileSize(blob))).sum());
     }
 
     /** Unlike one of the default factory, the thread inherits the low priority of the upload. */

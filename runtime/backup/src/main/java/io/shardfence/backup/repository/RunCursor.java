@@ -117,14 +117,12 @@ final class RunCursor implements Comparable<RunCursor> {
                 if (endsBeforeFirstPosition(file)) {
                     continue;
                 }
-                BlobReference index = file.getBlob();
-                fileName = index.getFile();
+                fileName = file.getBlob().getFile();
                 blocks = selectOverlapping(
-                        caches.indexes().readBlob(index, BlockIndex.parser()).getBlocksList(),
+                        readIndex(file).getBlocksList(),
                         BlobSpan::getFirstPosition,
                         BlobSpan::getLastPosition);
                 blockIndex = 0;
-                readBytes = new byte[0];
             } else {
                 return false;
             }
@@ -133,6 +131,20 @@ final class RunCursor implements Comparable<RunCursor> {
         position = hashKey(row);
         caches.blocks().reader.checkRow(fileName, position, row);
         return true;
+    }
+
+    /** The blocks of a small file that lies within the positions are read in the same request. */
+    private BlockIndex readIndex(BlobSpan file) throws IOException {
+        BlobReference index = file.getBlob();
+        readOffset = 0;
+        if (FileBuffer.getFileSize(index) <= readAheadBytes
+                && Long.compareUnsigned(firstPosition, file.getFirstPosition()) <= 0
+                && Long.compareUnsigned(file.getLastPosition(), lastPosition) <= 0) {
+            readBytes = caches.blocks().reader.readBytes(fileName, 0, (int) FileBuffer.getFileSize(index));
+            return caches.blocks().reader.decodeBlob(index, readBytes, 0, BlockIndex.parser());
+        }
+        readBytes = new byte[0];
+        return caches.indexes().readBlob(index, BlockIndex.parser());
     }
 
     private RowList readBlock() throws IOException {
@@ -155,9 +167,7 @@ final class RunCursor implements Comparable<RunCursor> {
             readBytes = reader.readBytes(fileName, readOffset, (int) (endOffset - readOffset));
             readAheadBytes = Math.min(maxReadBytes, 2 * (readAheadBytes + block.getLength()));
         }
-        int start = (int) (block.getOffset() - readOffset);
-        RowList decoded = reader.decodeBlob(
-                block, Arrays.copyOfRange(readBytes, start, start + block.getLength()), RowList.parser());
+        RowList decoded = reader.decodeBlob(block, readBytes, readOffset, RowList.parser());
         if (blockIndex == blocks.size() - 1) {
             caches.blocks().addMessage(block, decoded);
         }

@@ -107,10 +107,14 @@ final class DirectoryStore implements ObjectStore {
     }
 
     @Override
-    public NavigableMap<String, Long> listFiles(String directory) throws IOException {
+    public NavigableMap<String, Long> listFilesWithPrefix(String namePrefix) throws IOException {
+        String directory = namePrefix.substring(0, namePrefix.lastIndexOf('/'));
         NavigableMap<String, Long> sizes = new TreeMap<>();
         for (String child : Objects.requireNonNullElse(listChildren(directory), List.<String>of())) {
             String name = directory + "/" + child;
+            if (!name.startsWith(namePrefix)) {
+                continue;
+            }
             try {
                 BasicFileAttributes attributes = Files.readAttributes(resolveName(name), BasicFileAttributes.class);
                 sizes.putAll(attributes.isDirectory() ? listFiles(name) : Map.of(name, attributes.size()));

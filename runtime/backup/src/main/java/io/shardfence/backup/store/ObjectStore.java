@@ -32,7 +32,12 @@ public interface ObjectStore extends AutoCloseable {
     byte @Nullable [] readRange(String name, long offset, int maxBytes) throws IOException;
 
     /** Returns the files at any depth below {@code directory}, with their sizes. */
-    NavigableMap<String, Long> listFiles(String directory) throws IOException;
+    default NavigableMap<String, Long> listFiles(String directory) throws IOException {
+        return listFilesWithPrefix(directory + "/");
+    }
+
+    /** Returns the files whose names begin with {@code namePrefix}, which has a slash, with their sizes. */
+    NavigableMap<String, Long> listFilesWithPrefix(String namePrefix) throws IOException;
 
     /** Returns the last components of the names directly in {@code directory}, ascending, or null if there is no such directory. The root is "". */
     @Nullable

@@ -36,6 +36,13 @@ final class S3Store implements ObjectStore {
     private static final int PRECONDITION_FAILED = 412;
     private static final int RANGE_NOT_SATISFIABLE = 416;
 
+    /** As many as one check of files uses at once. The JDK keeps 5, and each further request would open a connection. */
+    private static final int MAX_IDLE_CONNECTION_COUNT = 64;
+
+    static {
+        System.getProperties().putIfAbsent("http.maxConnections", Integer.toString(MAX_IDLE_CONNECTION_COUNT));
+    }
+
     private final S3Client client;
     private final S3Retries retries;
     private final String bucket;
@@ -126,14 +133,14 @@ final class S3Store implements ObjectStore {
     }
 
     @Override
-    public NavigableMap<String, Long> listFiles(String directory) throws IOException {
+    public NavigableMap<String, Long> listFilesWithPrefix(String namePrefix) throws IOException {
         NavigableMap<String, Long> sizes = new TreeMap<>();
         try {
-            listPages(directory, null, () -> {})
+            listPages(prefix + namePrefix, null, () -> {})
                     .forEach(page -> page.contents()
                             .forEach(object -> sizes.put(object.key().substring(prefix.length()), object.size())));
         } catch (SdkException e) {
-            throw createFailure("list", directory, e);
+            throw createFailure("list", namePrefix, e);
         }
         return sizes;
     }
@@ -142,7 +149,7 @@ final class S3Store implements ObjectStore {
     public List<String> listChildren(String directory) throws IOException {
         List<String> keys = new ArrayList<>();
         try {
-            for (ListObjectsV2Response page : listPages(directory, "/", () -> {})) {
+            for (ListObjectsV2Response page : listPages(getKeyPrefix(directory), "/", () -> {})) {
                 page.contents().forEach(object -> keys.add(object.key()));
                 page.commonPrefixes().forEach(child -> keys.add(child.prefix()));
             }
@@ -169,7 +176,7 @@ final class S3Store implements ObjectStore {
     @Override
     public void deleteDirectory(String directory, Runnable onProgress) throws IOException {
         try {
-            for (ListObjectsV2Response page : listPages(directory, null, onProgress)) {
+            for (ListObjectsV2Response page : listPages(getKeyPrefix(directory), null, onProgress)) {
                 List<ObjectIdentifier> objects = page.contents().stream()
                         .map(object ->
                                 ObjectIdentifier.builder().key(object.key()).build())
@@ -195,12 +202,12 @@ final class S3Store implements ObjectStore {
     }
 
     /** A page of a versioned bucket can be empty although more follow, because delete markers count toward its size. */
-    private List<ListObjectsV2Response> listPages(String directory, @Nullable String delimiter, Runnable onPage)
+    private List<ListObjectsV2Response> listPages(String keyPrefix, @Nullable String delimiter, Runnable onPage)
             throws IOException {
         List<ListObjectsV2Response> pages = new ArrayList<>();
         ListObjectsV2Request.Builder request = ListObjectsV2Request.builder()
                 .bucket(bucket)
-                .prefix(getKeyPrefix(directory))
+                .prefix(keyPrefix)
                 .delimiter(delimiter);
         while (true) {
             ListObjectsV2Response page = retries.sendRequest(() -> client.listObjectsV2(request.build()));

@@ -76,8 +76,8 @@ final class TimeoutStore implements ObjectStore {
     }
 
     @Override
-    public NavigableMap<String, Long> listFiles(String directory) throws IOException {
-        return runCall(directory, timeout, () -> store.listFiles(directory));
+    public NavigableMap<String, Long> listFilesWithPrefix(String namePrefix) throws IOException {
+        return runCall(namePrefix, timeout, () -> store.listFilesWithPrefix(namePrefix));
     }
 
     @Override

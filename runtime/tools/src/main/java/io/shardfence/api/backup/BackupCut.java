@@ -1,5 +1,7 @@
 package io.shardfence.api.backup;
 
+import io.shardfence.protocol.wire.BackupSpec;
+import io.shardfence.protocol.CutPause;
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.Histories;
@@ -30,8 +32,6 @@ public final class BackupCut implements AutoCloseable {
     private static final Duration RETAIN_INTERVAL = Duration.ofSeconds(5);
     private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(1);
-    /** Between attempts, writes run for this many times as long as they may have paused. */
-    private static final int DELAY_PER_PAUSE = 4;
 
     private final ShardfenceClient client;
     private final String backupId;
@@ -52,21 +52,30 @@ public final class BackupCut implements AutoCloseable {
                 TimeUnit.SECONDS);
     }
 
+    /** As the other {@code takeCut}, with a pause that is never raised. */
+    public boolean takeCut(StatusReply status, Duration maxPause, Duration retryDuration) throws InterruptedException {
+        BackupSpec spec = BackupSpec.newBuilder().setMaxPauseMs((int) maxPause.toMillis()).build();
+        return takeCut(status, new CutPause(spec, 0, status.getShardCount()), retryDuration);
+    }
+
     /**
      * Cuts every shard, and repeats that for up to {@code retryDuration} until the cuts are one instant. Returns whether
      * they are. The caller holds an acknowledged stop, under which it has read {@code status}.
      */
-    public boolean takeCut(StatusReply status, Duration maxPause, Duration retryDuration) throws InterruptedException {
+    public boolean takeCut(StatusReply status, CutPause pause, Duration retryDuration) throws InterruptedException {
         long startNs = System.nanoTime();
-        TakeCut.Builder request = TakeCut.newBuilder().setBackupId(backupId).setMaxPauseMs((int) maxPause.toMillis());
+        TakeCut.Builder request = TakeCut.newBuilder().setBackupId(backupId);
         for (int attempt = 1; ; attempt++) {
-            ClusterCut cut = runAttempt(request.setAttempt(attempt).build(), status.getShardCount());
+            long attemptStartNs = System.nanoTime();
+            ClusterCut cut = runAttempt(request.setAttempt(attempt).setMaxPauseMs(pause.getPauseMs()).build(), status.getShardCount());
             Failures.requireOk(cut.outcome());
             if (cut.oneInstant() || System.nanoTime() - startNs >= retryDuration.toNanos()) {
                 shards = refineCuts(cut.shards(), status.getChunkCount());
                 return cut.oneInstant();
             }
-            Thread.sleep(DELAY_PER_PAUSE * maxPause.toMillis());
+            long delayMs = pause.getDelayMs();
+            pause.recordFailure(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - attemptStartNs));
+            Thread.sleep(delayMs);
         }
     }
 

@@ -31,7 +31,8 @@ public final class ParallelTasks {
 
     public static <I, R> List<R> runTasks(List<I> inputs, int threadCount, Task<I, R> task)
             throws IOException, InterruptedException {
-        ExecutorService executor = Executors.newFixedThreadPool(threadCount);
+        // Unlike those of the default factory, the threads inherit the low priority of a server's background work.
+        ExecutorService executor = Executors.newFixedThreadPool(threadCount, Thread::new);
         try {
             CompletionService<R> completions = new ExecutorCompletionService<>(executor);
             List<Future<R>> futures = inputs.stream()

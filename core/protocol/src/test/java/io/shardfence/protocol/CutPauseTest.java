@@ -1,8 +1,7 @@
-package io.shardfence.coordinator.repository;
+package io.shardfence.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.wire.BackupSpec;
 import org.junit.jupiter.api.Test;
 
@@ -12,7 +11,7 @@ class CutPauseTest {
 
     @Test
     void secondFailureRaisesThePauseToTwiceTheShorterAttempt() {
-        CutPause pause = new CutPause(DEFAULT_SPEC, 0);
+        CutPause pause = new CutPause(DEFAULT_SPEC, 0, 9);
 
         assertThat(pause.recordFailure(3_000)).isFalse();
         assertThat(pause.getPauseMs()).isEqualTo(200);
@@ -22,7 +21,7 @@ class CutPauseTest {
 
     @Test
     void attemptsEndOnlyAfterTenWithTheLongestPause() {
-        CutPause pause = new CutPause(DEFAULT_SPEC, 0);
+        CutPause pause = new CutPause(DEFAULT_SPEC, 0, 9);
         int maxPauseAttemptCount = 0;
         for (int count = 0; count < 100 && pause.requiresMoreAttempts(); count++) {
             maxPauseAttemptCount += pause.getPauseMs() == Limits.MAX_RAISED_CUT_PAUSE_MS ? 1 : 0;
@@ -34,15 +33,23 @@ class CutPauseTest {
 
     @Test
     void fastCutsLowerThePauseToTheDefaultAndSlowOnesKeepIt() {
-        assertThat(new CutPause(DEFAULT_SPEC, 1_200).computeNextPauseMs(900)).isEqualTo(1_200);
-        assertThat(new CutPause(DEFAULT_SPEC, 1_200).computeNextPauseMs(10)).isEqualTo(900);
-        assertThat(new CutPause(DEFAULT_SPEC, 150).getPauseMs()).isEqualTo(200);
+        assertThat(new CutPause(DEFAULT_SPEC, 1_200, 9).computeNextPauseMs(900)).isEqualTo(1_200);
+        assertThat(new CutPause(DEFAULT_SPEC, 1_200, 9).computeNextPauseMs(10)).isEqualTo(900);
+        assertThat(new CutPause(DEFAULT_SPEC, 150, 9).getPauseMs()).isEqualTo(200);
+    }
+
+    @Test
+    void firstPauseGrowsWithTheShardCountUnlessTheCallerHasSetIt() {
+        assertThat(new CutPause(DEFAULT_SPEC, 0, 1_000).getPauseMs()).isEqualTo(200);
+        assertThat(new CutPause(DEFAULT_SPEC, 0, 4_000).getPauseMs()).isEqualTo(600);
+        assertThat(new CutPause(DEFAULT_SPEC, 0, Limits.MAX_SHARD_COUNT).getPauseMs()).isEqualTo(Limits.MAX_RAISED_CUT_PAUSE_MS);
+        assertThat(new CutPause(DEFAULT_SPEC.toBuilder().clearRaisesPause().build(), 0, 4_000).getPauseMs()).isEqualTo(200);
     }
 
     @Test
     void pauseOfTheCallerIsNeitherRaisedNorLogged() {
         CutPause pause =
-                new CutPause(DEFAULT_SPEC.toBuilder().clearRaisesPause().build(), 2_000);
+                new CutPause(DEFAULT_SPEC.toBuilder().clearRaisesPause().build(), 2_000, 9);
 
         assertThat(pause.recordFailure(3_000)).isFalse();
         assertThat(pause.recordFailure(3_000)).isFalse();
