@@ -1,6 +1,5 @@
 package io.shardfence.cli.backup;
 
-import io.shardfence.protocol.CutPause;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.backup.Backup;
 import io.shardfence.api.backup.BackupCut;
@@ -19,6 +18,7 @@ import io.shardfence.cli.support.CommandIds;
 import io.shardfence.cli.support.Durations;
 import io.shardfence.cli.support.ExitCodes;
 import io.shardfence.cli.support.Text;
+import io.shardfence.protocol.CutPause;
 import io.shardfence.protocol.wire.BackupEvent;
 import io.shardfence.protocol.wire.JobResult;
 import io.shardfence.protocol.wire.Outcome;

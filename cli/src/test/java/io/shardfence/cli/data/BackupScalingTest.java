@@ -12,7 +12,6 @@ import io.shardfence.backup.repository.RunWriter;
 import io.shardfence.backup.repository.TemporaryBackup;
 import io.shardfence.fakes.FakeScheduler;
 import io.shardfence.fakes.FakeStateStore;
-import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.wire.BackupManifest;
@@ -60,10 +59,10 @@ class BackupScalingTest {
 
         long taggedByteCount = countBuildReadBytes("{merchant}:");
 
-        KnownBugs.expectFailure("backups-7", () -> assertThat(taggedByteCount).isLessThan(2 * untaggedByteCount));
+        assertThat(taggedByteCount).isLessThan(2 * untaggedByteCount);
     }
 
-    /** The estimator samples the beginning of each sixteenth of the positions. */
+    /** The tags lie all at the beginning, or all at the end, of the sixteenths of the positions. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void sizeEstimateIsIndependentOfThePositionsOfTags(boolean tagsAreSampled) throws Exception {
@@ -76,13 +75,47 @@ class BackupScalingTest {
                 .toList();
         BackupManifest manifest = writeLayer(keys, false);
 
-        double sizeRatio =
-                (double) TableSizeEstimator.estimateBytes(openBackup(manifest), manifest) / keys.size() / VALUE_BYTES;
+        double sizeRatio = (double) TableSizeEstimator.estimateBytes(openBackup(manifest)) / keys.size() / VALUE_BYTES;
 
-        KnownBugs.expectFailure("backups-3", () -> assertThat(sizeRatio).isBetween(0.5, 1.5));
+        assertThat(sizeRatio).isBetween(0.5, 1.5);
     }
 
-    /** A repository's blocks are six times as large as these, so it needs only 22 layers to exceed the block cache. */
+    @ParameterizedTest
+    @ValueSource(strings = {"merchant:", "{merchant}:"})
+    void sizeEstimateLeavesOutOverwrittenRows(String keyPrefix) throws Exception {
+        List<ByteString> keys = createKeys(keyPrefix, 2_048);
+        BackupManifest.Builder manifest = writeLayer(keys, false).toBuilder();
+        for (int keyCount : List.of(2_048, 1_024, 512)) {
+            manifest.addLayers(0, writeLayer(keys.subList(0, keyCount), true).getLayers(0));
+        }
+
+        double byteCount = TableSizeEstimator.estimateBytes(openBackup(manifest.build()));
+
+        assertThat(byteCount / keys.size() / VALUE_BYTES).isBetween(0.8, 1.3);
+    }
+
+    /** The tag has several files in its first layer. Each read begins at a key that some layers lack. */
+    @Test
+    void readFromAKeyOfATagBeginsExactlyThere() throws Exception {
+        List<ByteString> keys = createKeys("{merchant}:", 20_000).stream()
+                .sorted(ByteString.unsignedLexicographicalComparator())
+                .toList();
+        BackupManifest manifest = writeLayer(keys.subList(1_000, 20_000), false).toBuilder()
+                .addLayers(0, writeLayer(keys.subList(0, 2_000), true).getLayers(0))
+                .build();
+        BackupReader backup = openBackup(manifest);
+
+        for (int index = 0; index < keys.size(); index += 331) {
+            List<ByteString> readKeys = new ArrayList<>();
+            backup.createRowReader().readRows(Positions.hashKey(keys.get(0)), keys.get(index), -1, (position, row) -> {
+                readKeys.add(row.getKey());
+                return readKeys.size() < 100;
+            });
+
+            assertThat(readKeys).isEqualTo(keys.subList(index, index + 100));
+        }
+    }
+
     @Test
     void exportOfKeysFromManyLayersReadsNoMoreThanTwoFullExports() throws Exception {
         int layerCount = 160;
@@ -100,7 +133,7 @@ class BackupScalingTest {
                 .readRows((key, value) -> exportedKeys.add(key));
 
         assertThat(exportedKeys).containsExactlyInAnyOrderElementsOf(keys);
-        KnownBugs.expectFailure("backups-13", () -> assertThat(readByteCount).hasValueLessThan(2 * fullByteCount));
+        assertThat(readByteCount).hasValueLessThan(2 * fullByteCount);
     }
 
     /** Builds the table files of one chunk in turn, as a restore does. */

@@ -1,17 +1,17 @@
 package io.shardfence.config;
 
-import org.jspecify.annotations.Nullable;
-import java.io.ByteArrayInputStream;
-import java.nio.ByteBuffer;
 import io.shardfence.protocol.Defaults;
 import io.shardfence.protocol.Limits;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.snakeyaml.engine.v2.api.LoadSettings;
 import org.snakeyaml.engine.v2.api.lowlevel.Parse;
 import org.snakeyaml.engine.v2.exceptions.MarkedYamlEngineException;
@@ -64,7 +64,9 @@ final class ClusterFileParser {
             }
             byte[] contents = input.readNBytes(ClusterFile.MAX_FILE_BYTES + 1);
             ParsedFile parsed = lastParsed;
-            if (parsed != null && parsed.path().equals(path) && parsed.contents().equals(ByteBuffer.wrap(contents))) {
+            if (parsed != null
+                    && parsed.path().equals(path)
+                    && parsed.contents().equals(ByteBuffer.wrap(contents))) {
                 return parsed.file();
             }
             LoadSettings settings = LoadSettings.builder()
@@ -72,8 +74,9 @@ final class ClusterFileParser {
                     .build();
             ClusterFile file = readFile(
                     path,
-                    YamlValue.readDocument(
-                            new Parse(settings).parseInputStream(new ByteArrayInputStream(contents)).iterator()));
+                    YamlValue.readDocument(new Parse(settings)
+                            .parseInputStream(new ByteArrayInputStream(contents))
+                            .iterator()));
             lastParsed = new ParsedFile(path, ByteBuffer.wrap(contents), file);
             return file;
         } catch (NoSuchFileException e) {

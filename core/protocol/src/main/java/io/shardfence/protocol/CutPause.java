@@ -31,7 +31,9 @@ public final class CutPause {
     public CutPause(BackupSpec spec, int loggedPauseMs, int shardCount) {
         this.spec = spec;
         int minPauseMs = Math.min(Limits.MAX_RAISED_CUT_PAUSE_MS, shardCount * MIN_PAUSE_US_PER_SHARD / 1_000);
-        pauseMs = spec.getRaisesPause() ? Math.max(spec.getMaxPauseMs(), Math.max(minPauseMs, loggedPauseMs)) : spec.getMaxPauseMs();
+        pauseMs = spec.getRaisesPause()
+                ? Math.max(spec.getMaxPauseMs(), Math.max(minPauseMs, loggedPauseMs))
+                : spec.getMaxPauseMs();
     }
 
     public int getPauseMs() {

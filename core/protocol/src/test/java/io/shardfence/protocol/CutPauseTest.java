@@ -42,8 +42,10 @@ class CutPauseTest {
     void firstPauseGrowsWithTheShardCountUnlessTheCallerHasSetIt() {
         assertThat(new CutPause(DEFAULT_SPEC, 0, 1_000).getPauseMs()).isEqualTo(200);
         assertThat(new CutPause(DEFAULT_SPEC, 0, 4_000).getPauseMs()).isEqualTo(600);
-        assertThat(new CutPause(DEFAULT_SPEC, 0, Limits.MAX_SHARD_COUNT).getPauseMs()).isEqualTo(Limits.MAX_RAISED_CUT_PAUSE_MS);
-        assertThat(new CutPause(DEFAULT_SPEC.toBuilder().clearRaisesPause().build(), 0, 4_000).getPauseMs()).isEqualTo(200);
+        assertThat(new CutPause(DEFAULT_SPEC, 0, Limits.MAX_SHARD_COUNT).getPauseMs())
+                .isEqualTo(Limits.MAX_RAISED_CUT_PAUSE_MS);
+        assertThat(new CutPause(DEFAULT_SPEC.toBuilder().clearRaisesPause().build(), 0, 4_000).getPauseMs())
+                .isEqualTo(200);
     }
 
     @Test

@@ -9,7 +9,6 @@ import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.BackupQuery;
 import io.shardfence.protocol.wire.BackupSpec;
 import io.shardfence.protocol.wire.BeginRepositoryJobCommand;
-import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CutAction;
 import io.shardfence.protocol.wire.JobMessage;
 import io.shardfence.protocol.wire.JobState;
@@ -57,7 +56,9 @@ class CutCostTest {
         Predicate<BackupQuery> confirms = query -> query.getAction() == CutAction.CUT_ACTION_CONFIRM;
         dropsQuery = confirms;
         startBackup(12);
-        simulation.waitUntil("every shard has cut", () -> messages.stream().flatMap(CutCostTest::streamQueries).anyMatch(confirms));
+        simulation.waitUntil(
+                "every shard has cut",
+                () -> messages.stream().flatMap(CutCostTest::streamQueries).anyMatch(confirms));
         long startMs = simulation.getScheduler().getNowMs();
 
         simulation.getOperator().requestStepDown(1_000);
@@ -71,7 +72,18 @@ class CutCostTest {
     private void startBackup(int shardCount) {
         simulation = new Simulation(
                 1,
-                new ClusterShape(3, SERVER_COUNT, shardCount, 3, shardCount, shardCount, 4, false, 256, 4_096, RaftOptions.DEFAULT),
+                new ClusterShape(
+                        3,
+                        SERVER_COUNT,
+                        shardCount,
+                        3,
+                        shardCount,
+                        shardCount,
+                        4,
+                        false,
+                        256,
+                        4_096,
+                        RaftOptions.DEFAULT),
                 RuleSet.PRODUCTION,
                 64);
         SimulatedCluster cluster = simulation.getCluster();
@@ -87,7 +99,8 @@ class CutCostTest {
         simulation.runOperations(OperationType.SET, simulation.getAllKeys());
         AdminRequest request = repository.createRequest(
                 JOB,
-                BeginRepositoryJobCommand.newBuilder().setBackup(BackupSpec.newBuilder().setMaxPauseMs(Limits.MAX_CUT_PAUSE_MS)),
+                BeginRepositoryJobCommand.newBuilder()
+                        .setBackup(BackupSpec.newBuilder().setMaxPauseMs(Limits.MAX_CUT_PAUSE_MS)),
                 60_000);
         simulation.<AdminReply>awaitResult(done -> client.sendAdminRequest(request, 30_000, done));
     }
@@ -101,6 +114,7 @@ class CutCostTest {
     }
 
     private static Stream<BackupQuery> streamQueries(JobMessage message) {
-        return message.getCalls().getCallsList().stream().map(call -> call.getQuery().getBackup());
+        return message.getCalls().getCallsList().stream()
+                .map(call -> call.getQuery().getBackup());
     }
 }

@@ -1,9 +1,9 @@
 package io.shardfence.coordinator.repository;
 
-import io.shardfence.protocol.CutPause;
 import io.shardfence.coordinator.context.DriverRecords;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.state.CoordinatorProbe;
+import io.shardfence.protocol.CutPause;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.Repositories;
@@ -58,7 +58,10 @@ final class BackupCutter {
         context = driver.context;
         records = driver.records;
         spec = job.getRecord().getCommand().getBackup();
-        pause = new CutPause(spec, context.state().backups.getNextCutPauseMs(), context.state().getTopology().getShardsCount());
+        pause = new CutPause(
+                spec,
+                context.state().backups.getNextCutPauseMs(),
+                context.state().getTopology().getShardsCount());
         state = BackupState.newBuilder()
                 .setFull(spec.getFull())
                 .setLostCutCount(previous.getLostCutCount())
@@ -244,9 +247,8 @@ final class BackupCutter {
         int failedPauseMs = pause.getPauseMs();
         long delayMs = pause.getDelayMs();
         boolean raisesPause = !result.oneInstant() && pause.recordFailure(result.durationMs());
-        CutAttempts.Builder attempts = editAttempts()
-                .clearUnfinishedStartMs()
-                .setNextAttemptMs(records.getClockMs() + delayMs);
+        CutAttempts.Builder attempts =
+                editAttempts().clearUnfinishedStartMs().setNextAttemptMs(records.getClockMs() + delayMs);
         pause.saveFailures(attempts);
         saveAttempts(attempts);
         if (raisesPause) {

@@ -132,7 +132,8 @@ final class BackupUploads {
     }
 
     private JobCall.Builder createCall(int shard, boolean isFirstUpload) {
-        UploadCut.Builder upload = UploadCut.newBuilder().setIsFirstUpload(isFirstUpload)
+        UploadCut.Builder upload = UploadCut.newBuilder()
+                .setIsFirstUpload(isFirstUpload)
                 .setRepository(driver.job.getAccess())
                 .setBaseRowVersion(state.getFullShardsList().contains(shard) ? 0 : state.getBaseRowVersion())
                 .setIsSoleReplica(scope.listLiveReplicas(shard).size() == 1

@@ -104,14 +104,17 @@ final class CutRounds {
     }
 
     private void cutShards() {
-        runRound(this::cutShard, () -> pauseStartMs = scope.getContext().getNowMs(), () -> runRound(this::confirmShard, () -> {}, this::resumeReplicas));
+        runRound(
+                this::cutShard,
+                () -> pauseStartMs = scope.getContext().getNowMs(),
+                () -> runRound(this::confirmShard, () -> {}, this::resumeReplicas));
     }
 
     private void resumeReplicas() {
         pauseEndMs = scope.getContext().getNowMs();
         runRound(
                 shard -> scope.notifyReplicas(request.getBackupId(), shard, CutAction.CUT_ACTION_RESUME),
- () -> {},
+                () -> {},
                 () -> finishAttempt(Outcomes.createOk().build()));
     }
 

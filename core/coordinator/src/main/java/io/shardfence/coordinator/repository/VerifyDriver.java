@@ -41,7 +41,9 @@ final class VerifyDriver extends StagedDriver {
         runTask(RepositoryTask.newBuilder().setPlanVerify(spec), planned -> {
             VerifyPlan.Builder plan = VerifyPlan.newBuilder()
                     .setBackup(planned.getResult().getBackup())
-                    .setItemCount(countItems(listUsableServers().size(), planned.getResult().getBackup().getTotalByteCount()));
+                    .setItemCount(countItems(
+                            listUsableServers().size(),
+                            planned.getResult().getBackup().getTotalByteCount()));
             endStage(
                     createStep(RepositoryJobState.newBuilder().setStage(READING).setVerify(plan)));
         });
@@ -49,7 +51,8 @@ final class VerifyDriver extends StagedDriver {
 
     static int countItems(int serverCount, long byteCount) {
         return (int) Math.min(
-                ITEMS_PER_SERVER * Math.max(1L, serverCount), Math.max(MAX_SMALL_ITEM_COUNT, byteCount / MIN_ITEM_BYTES));
+                ITEMS_PER_SERVER * Math.max(1L, serverCount),
+                Math.max(MAX_SMALL_ITEM_COUNT, byteCount / MIN_ITEM_BYTES));
     }
 
     private void runItems(VerifyPlan plan, boolean records) {

@@ -1,5 +1,6 @@
 package io.shardfence.protocol.env;
 
+import com.google.protobuf.ByteString;
 import io.shardfence.protocol.wire.FileRange;
 import io.shardfence.protocol.wire.LoadSource;
 import io.shardfence.protocol.wire.RepositoryAccess;
@@ -34,6 +35,12 @@ public interface LoadWorkers {
     interface RowReader {
         /** Visits the rows between two unsigned positions, both inclusive, in row order. Returns false if {@code visitor} did. */
         boolean readRows(long firstPosition, long lastPosition, RowVisitor visitor) throws IOException;
+
+        /** As the other {@code readRows}, but may leave out the rows at {@code firstPosition} whose keys precede {@code firstKey}. */
+        default boolean readRows(long firstPosition, ByteString firstKey, long lastPosition, RowVisitor visitor)
+                throws IOException {
+            return readRows(firstPosition, lastPosition, visitor);
+        }
     }
 
     interface RowVisitor {

@@ -111,10 +111,7 @@ final class PinnedCut {
             progress = WorkProgress.getDefaultInstance();
         } else if (upload == null) {
             upload = workers.startUpload(
-                    entry.getBackupId(),
-                    request.getRepository(),
-                    createSource(request),
-                    update -> progress = update);
+                    entry.getBackupId(), request.getRepository(), createSource(request), update -> progress = update);
         }
         return reported;
     }
@@ -206,7 +203,7 @@ final class PinnedCut {
                 incremental,
                 incremental ? rows.listDeleteVersions(minVersion) : List.of(),
                 (deleteVersion, from, onPage) -> readPage(minVersion, deleteVersion, from, onPage),
- request.getIsFirstUpload());
+                request.getIsFirstUpload());
     }
 
     private void readPage(int minVersion, int deleteVersion, RowCursor from, Consumer<CutPage> onPage) {

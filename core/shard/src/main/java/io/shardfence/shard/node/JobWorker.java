@@ -1,12 +1,11 @@
 package io.shardfence.shard.node;
 
-import io.shardfence.protocol.wire.CutAction;
-import io.shardfence.protocol.wire.BackupQuery;
-import io.shardfence.protocol.env.Scheduler;
-import java.util.List;
 import io.shardfence.protocol.env.DeferredTask;
 import io.shardfence.protocol.env.Lane;
+import io.shardfence.protocol.env.Scheduler;
+import io.shardfence.protocol.wire.BackupQuery;
 import io.shardfence.protocol.wire.BackupReply;
+import io.shardfence.protocol.wire.CutAction;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.JobCall;
 import io.shardfence.protocol.wire.JobMessage;
@@ -18,6 +17,7 @@ import io.shardfence.protocol.wire.ShardQueryReply;
 import io.shardfence.shard.backup.ServerTasks;
 import io.shardfence.shard.context.JobSecrets;
 import io.shardfence.shard.query.QueryHandler;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -78,7 +78,9 @@ final class JobWorker {
     }
 
     private void handleCalls(int coordinator, List<JobCall> calls) {
-        long[] unansweredCount = {calls.stream().filter(call -> call.getId() != 0).count()};
+        long[] unansweredCount = {
+            calls.stream().filter(call -> call.getId() != 0).count()
+        };
         for (JobCall call : calls) {
             recordPause(call.getQuery());
             handleCall(call, reply -> {

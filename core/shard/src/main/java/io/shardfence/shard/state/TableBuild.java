@@ -57,11 +57,14 @@ public final class TableBuild implements LoadWorkers.Task {
             for (ChunkRange range : spec.getRangesList()) {
                 long first = space.getFirstPosition(range.getStart());
                 long last = space.getLastPosition(range.getEnd() - 1);
+                boolean followsCursor =
+                        Long.compareUnsigned(first, spec.getFrom().getPosition()) > 0;
                 if (cancelled
                         || !reader.readRows(
-                                Long.compareUnsigned(first, spec.getFrom().getPosition()) > 0
-                                        ? first
-                                        : spec.getFrom().getPosition(),
+                                followsCursor ? first : spec.getFrom().getPosition(),
+                                followsCursor
+                                        ? ByteString.EMPTY
+                                        : spec.getFrom().getKey(),
                                 Long.compareUnsigned(last, spec.getLastPosition()) < 0 ? last : spec.getLastPosition(),
                                 (position, row) -> addRow(output, position, row))) {
                     break;

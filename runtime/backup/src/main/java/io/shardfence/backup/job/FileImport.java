@@ -119,7 +119,7 @@ public record FileImport(
                     .setOverwrite(overwrite)
                     .setServedManifest(manifest.toByteString())
                     .setTableByteCount(TableSizeEstimator.estimateBytes(
-                            new BackupReader(BlobReader.createUnencrypted(sortedFiles), manifest), manifest));
+                            new BackupReader(BlobReader.createUnencrypted(sortedFiles), manifest)));
             String names = files.stream().map(file -> file.getPath().toString()).collect(Collectors.joining(", "));
             SubmittedJob job;
             try {

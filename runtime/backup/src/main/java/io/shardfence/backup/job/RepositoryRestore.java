@@ -1,6 +1,5 @@
 package io.shardfence.backup.job;
 
-import io.shardfence.backup.repository.ListingCheck;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.backup.KeyCounter;
@@ -12,7 +11,7 @@ import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.backup.load.TableSizeEstimator;
 import io.shardfence.backup.repository.BackupReader;
 import io.shardfence.backup.repository.Catalog;
-import io.shardfence.backup.repository.FileCheck;
+import io.shardfence.backup.repository.ListingCheck;
 import io.shardfence.backup.repository.Repository;
 import io.shardfence.protocol.Repositories;
 import io.shardfence.protocol.Restores;
@@ -140,7 +139,7 @@ public final class RepositoryRestore implements RestoreSource {
     @Override
     public long prepareLoad() throws IOException, InterruptedException {
         try {
-            return TableSizeEstimator.estimateBytes(reader, manifest);
+            return TableSizeEstimator.estimateBytes(reader);
         } catch (AdminException e) {
             // The rows before a damaged block may be all that is left, and a server's copy may be intact. So the load
             // decides.

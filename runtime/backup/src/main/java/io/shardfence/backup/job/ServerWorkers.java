@@ -1,11 +1,11 @@
 package io.shardfence.backup.job;
 
-import io.shardfence.backup.store.ObjectStore;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.backup.repository.Catalog;
 import io.shardfence.backup.repository.JobMarkers;
 import io.shardfence.backup.repository.PartWriter;
 import io.shardfence.backup.repository.Repository;
+import io.shardfence.backup.store.ObjectStore;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.ConfigException;
 import io.shardfence.protocol.env.BackupWorkers;
@@ -86,12 +86,13 @@ public final class ServerWorkers implements BackupWorkers {
                 source.deleteVersions(),
                 (deleteVersion, from, onPage) ->
                         logicExecutor.execute(() -> source.reader().readPage(deleteVersion, from, onPage)),
-source.isFirstUpload());
+                source.isFirstUpload());
         return startWork(access, listener, (repository, reporter) -> {
             // Another replica may have finished while the coordinator had no leader.
-            if (source.isFirstUpload() || new Catalog(repository)
-                    .findPart(backupId, source.cut().getShard())
-                    .isEmpty()) {
+            if (source.isFirstUpload()
+                    || new Catalog(repository)
+                            .findPart(backupId, source.cut().getShard())
+                            .isEmpty()) {
                 new PartWriter(repository, backupId, forwarding, MAX_FILE_BYTES).writePart(reporter);
             }
             return WorkProgress.newBuilder();
@@ -204,17 +205,22 @@ source.isFirstUpload());
     private WorkProgress.Builder runWork(
             RepositoryAccess access, boolean sharesRepository, Work work, Consumer<WorkProgress.Builder> reporter) {
         try {
-            Optional<SharedRepository.Entry> shared = sharesRepository ? sharedRepository.acquireEntry(access) : Optional.empty();
+            Optional<SharedRepository.Entry> shared =
+                    sharesRepository ? sharedRepository.acquireEntry(access) : Optional.empty();
             SharedRepository.Entry entry;
             try {
-                entry = shared.isPresent() ? shared.get() : sharedRepository.createEntry(access, openRepository(access));
+                entry = shared.isPresent()
+                        ? shared.get()
+                        : sharedRepository.createEntry(access, openRepository(access));
             } catch (AdminException e) {
                 return createMissingRepository(e.getOutcome().getReason())
                         .setRefusesLocation(Repository.hasAnyBackup(access));
             }
             boolean hasFailed = true;
             try {
-                if (shared.isEmpty() && !access.getMarker().isEmpty() && !JobMarkers.hasMarker(entry.repository, access.getMarker())) {
+                if (shared.isEmpty()
+                        && !access.getMarker().isEmpty()
+                        && !JobMarkers.hasMarker(entry.repository, access.getMarker())) {
                     return createMissingRepository(access.getLocation()
                             + " lacks a file that the command has written; does this server see a copy?");
                 } else if (shared.isEmpty() && sharesRepository) {

@@ -54,8 +54,7 @@ public final class SnapshotRestore implements RestoreSource, Closeable {
                 ParallelTasks.runTasks(snapshots.getSnapshots(), this::convertSnapshot));
         return Math.max(
                 manifest.getTotalByteCount(),
-                TableSizeEstimator.estimateBytes(
-                        new BackupReader(BlobReader.createUnencrypted(files), manifest), manifest));
+                TableSizeEstimator.estimateBytes(new BackupReader(BlobReader.createUnencrypted(files), manifest)));
     }
 
     @Override

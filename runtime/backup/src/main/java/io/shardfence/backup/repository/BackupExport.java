@@ -105,7 +105,13 @@ public final class BackupExport {
             RunCursor state = findAtKey(unshared, target);
             if (state == null) {
                 if (shared == null) {
-                    shared = new MergeCursor(caches, sharedRuns, target.getPosition(), lastPosition, true);
+                    shared = new MergeCursor(
+                            caches,
+                            sharedRuns,
+                            target.getPosition(),
+                            target.getRow().getKey(),
+                            lastPosition,
+                            true);
                 }
                 shared.skipTo(target);
                 state = findAtKey(shared, target);

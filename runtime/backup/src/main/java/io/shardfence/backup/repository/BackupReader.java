@@ -1,5 +1,6 @@
 package io.shardfence.backup.repository;
 
+import com.google.protobuf.ByteString;
 import io.shardfence.api.backup.ParallelTasks;
 import io.shardfence.api.backup.SnapshotReader.RowConsumer;
 import io.shardfence.protocol.ChunkSpace;
@@ -10,6 +11,7 @@ import io.shardfence.protocol.wire.BackupPart;
 import io.shardfence.protocol.wire.BackupRun;
 import io.shardfence.protocol.wire.BlobReference;
 import io.shardfence.protocol.wire.ChunkRange;
+import io.shardfence.protocol.wire.PartSummary;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,6 +44,11 @@ public final class BackupReader {
 
     public int getPartCount() {
         return newestLayer.getPartsCount();
+    }
+
+    /** Returns the parts of each layer, without their chunks. */
+    List<List<PartSummary>> listParts() {
+        return layers.stream().map(LayerMap::getParts).toList();
     }
 
     List<ChunkRange> listChunks(int partIndex) {
@@ -98,11 +105,24 @@ public final class BackupReader {
     /** Returns a reader for one thread, which reads a block only once if consecutive ranges share it. */
     public LoadWorkers.RowReader createRowReader() {
         RunCursor.Caches caches = createCaches();
-        return (firstPosition, lastPosition, visitor) -> readRows(caches, firstPosition, lastPosition, visitor);
+        return new LoadWorkers.RowReader() {
+            @Override
+            public boolean readRows(long firstPosition, long lastPosition, LoadWorkers.RowVisitor visitor)
+                    throws IOException {
+                return readRows(firstPosition, ByteString.EMPTY, lastPosition, visitor);
+            }
+
+            @Override
+            public boolean readRows(
+                    long firstPosition, ByteString firstKey, long lastPosition, LoadWorkers.RowVisitor visitor)
+                    throws IOException {
+                return readSpans(caches, firstPosition, firstKey, lastPosition, visitor);
+            }
+        };
     }
 
     RunCursor.Caches createCaches() {
-        return new RunCursor.Caches(indexes, new BlobCache(indexes.reader));
+        return new RunCursor.Caches(indexes, new BlockCache());
     }
 
     static void readPositions(LoadWorkers.RowReader reader, long firstPosition, long lastPosition, RowConsumer consumer)
@@ -120,12 +140,17 @@ public final class BackupReader {
         }
     }
 
-    private boolean readRows(
-            RunCursor.Caches caches, long firstPosition, long lastPosition, LoadWorkers.RowVisitor visitor)
+    private boolean readSpans(
+            RunCursor.Caches caches,
+            long firstPosition,
+            ByteString firstKey,
+            long lastPosition,
+            LoadWorkers.RowVisitor visitor)
             throws IOException {
         for (long position = firstPosition; ; ) {
             RunSpan span = findRuns(position, lastPosition);
-            if (!mergeRuns(caches, span.runs(), position, span.lastPosition(), visitor)) {
+            ByteString key = position == firstPosition ? firstKey : ByteString.EMPTY;
+            if (!visitRows(new MergeCursor(caches, span.runs(), position, key, span.lastPosition(), false), visitor)) {
                 return false;
             } else if (span.lastPosition() == lastPosition) {
                 return true;
@@ -154,14 +179,7 @@ public final class BackupReader {
     }
 
     /** Returns false if {@code visitor} did. */
-    static boolean mergeRuns(
-            RunCursor.Caches caches,
-            List<BackupRun> newestFirst,
-            long firstPosition,
-            long lastPosition,
-            LoadWorkers.RowVisitor visitor)
-            throws IOException {
-        MergeCursor merge = new MergeCursor(caches, newestFirst, firstPosition, lastPosition);
+    static boolean visitRows(MergeCursor merge, LoadWorkers.RowVisitor visitor) throws IOException {
         for (RunCursor head = merge.findHead(); head != null; head = merge.findHead()) {
             if (!head.holdsDeletes() && !visitor.visitRow(head.getPosition(), head.getRow())) {
                 return false;

@@ -7,7 +7,7 @@ import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
-/** Recently read messages. Neighbouring chunks share blocks, and chunks of one shard share indexes. Thread-safe. */
+/** Recently read parts and block indexes, which the chunks of one shard share. Thread-safe. */
 final class BlobCache {
     private static final long MAX_BYTES = 8 << 20;
 
@@ -30,11 +30,11 @@ final class BlobCache {
         return message;
     }
 
-    synchronized @Nullable MessageLite findMessage(BlobReference reference) {
+    private synchronized @Nullable MessageLite findMessage(BlobReference reference) {
         return messages.getAndMoveToLast(reference);
     }
 
-    synchronized void addMessage(BlobReference reference, MessageLite message) {
+    private synchronized void addMessage(BlobReference reference, MessageLite message) {
         while (byteCount > MAX_BYTES) {
             byteCount -= messages.removeFirst().getSerializedSize();
         }

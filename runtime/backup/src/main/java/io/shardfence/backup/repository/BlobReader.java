@@ -1,6 +1,5 @@
 package io.shardfence.backup.repository;
 
-import java.util.Arrays;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
@@ -11,6 +10,7 @@ import io.shardfence.protocol.RowChecksums;
 import io.shardfence.protocol.wire.BlobReference;
 import io.shardfence.protocol.wire.Row;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

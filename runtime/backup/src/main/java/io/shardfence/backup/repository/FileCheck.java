@@ -12,7 +12,6 @@ import io.shardfence.protocol.wire.PartSummary;
 import io.shardfence.protocol.wire.RowList;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -83,7 +82,8 @@ public final class FileCheck {
         long fileSize = FileBuffer.getFileSize(index);
         long windowOffset = fileSize <= READ_BYTES ? 0 : index.getOffset();
         byte[] window = blobs.readBytes(index.getFile(), windowOffset, (int) (fileSize - windowOffset));
-        for (BlobSpan span : blobs.decodeBlob(index, window, windowOffset, BlockIndex.parser()).getBlocksList()) {
+        for (BlobSpan span : blobs.decodeBlob(index, window, windowOffset, BlockIndex.parser())
+                .getBlocksList()) {
             BlobReference block =
                     span.getBlob().toBuilder().setFile(index.getFile()).build();
             if (Thread.interrupted()) {

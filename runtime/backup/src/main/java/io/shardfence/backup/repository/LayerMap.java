@@ -22,6 +22,10 @@ final class LayerMap {
         ranges = unsorted.build().sorted().toArray();
     }
 
+    List<PartSummary> getParts() {
+        return parts;
+    }
+
     PartSummary getPart(int chunk) {
         return parts.get((int) findRange(chunk));
     }

@@ -31,7 +31,9 @@ public final class ListingCheck {
             for (PartSummary part : FileCheck.listParts(repository, List.of(layer))) {
                 Matcher name = SHARED_PREFIX.matcher(part.getPart().getFile());
                 if (part.getFileListHash() != 0 && name.matches()) {
-                    partsByPrefix.computeIfAbsent(name.group(1), unused -> new ArrayList<>()).add(part);
+                    partsByPrefix
+                            .computeIfAbsent(name.group(1), unused -> new ArrayList<>())
+                            .add(part);
                 } else {
                     unprovedParts.add(part);
                 }

@@ -1,5 +1,6 @@
 package io.shardfence.backup.repository;
 
+import com.google.protobuf.ByteString;
 import io.shardfence.protocol.wire.BackupRun;
 import java.io.IOException;
 import java.util.List;
@@ -19,24 +20,26 @@ final class MergeCursor {
 
     MergeCursor(RunCursor.Caches caches, List<BackupRun> newestFirst, long firstPosition, long lastPosition)
             throws IOException {
-        this(caches, newestFirst, firstPosition, lastPosition, false);
+        this(caches, newestFirst, firstPosition, ByteString.EMPTY, lastPosition, false);
     }
 
-    /** {@code expectsSkips} begins without reading ahead. */
+    /** Leaves out the keys at {@code firstPosition} that precede {@code firstKey}. {@code expectsSkips} begins without reading ahead. */
     MergeCursor(
             RunCursor.Caches caches,
             List<BackupRun> newestFirst,
             long firstPosition,
+            ByteString firstKey,
             long lastPosition,
             boolean expectsSkips)
             throws IOException {
         int maxReadBytes = Math.min(MAX_READ_BYTES, MAX_MERGE_READ_BYTES / Math.max(1, newestFirst.size()));
+        caches.blocks().reserveRuns(newestFirst.size());
         for (BackupRun run : newestFirst) {
             RunCursor cursor = new RunCursor(caches, run, others.size(), firstPosition, lastPosition, maxReadBytes);
             if (expectsSkips) {
                 cursor.resetReadAhead();
             }
-            if (cursor.advance()) {
+            if (cursor.seekKey(firstKey)) {
                 others.add(cursor);
             }
         }

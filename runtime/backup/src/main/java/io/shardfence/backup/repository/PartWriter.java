@@ -1,8 +1,5 @@
 package io.shardfence.backup.repository;
 
-import io.shardfence.protocol.wire.BlobSpan;
-import java.util.stream.Stream;
-import java.util.Optional;
 import com.google.protobuf.ByteString;
 import io.shardfence.api.backup.Failures;
 import io.shardfence.api.backup.ParallelTasks;
@@ -13,6 +10,7 @@ import io.shardfence.protocol.env.BackupWorkers.CutSource;
 import io.shardfence.protocol.wire.BackupPart;
 import io.shardfence.protocol.wire.BackupRun;
 import io.shardfence.protocol.wire.BlobReference;
+import io.shardfence.protocol.wire.BlobSpan;
 import io.shardfence.protocol.wire.PartSummary;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.RowCursor;
@@ -21,12 +19,14 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -216,18 +216,27 @@ public final class PartWriter {
     /** Writes the list of the files of {@code part}, and returns its summary without chunks. */
     static PartSummary.Builder writePartFile(Repository repository, String directory, BackupPart part)
             throws IOException {
-        BlobReference reference = repository.writeRecord(FileBuffer.createUniqueName(directory + "/part"), part);
+        return summarizePart(repository.writeRecord(FileBuffer.createUniqueName(directory + "/part"), part), part);
+    }
+
+    /** Returns the summary, without chunks, of the {@code part} that is stored at {@code reference}. */
+    static PartSummary.Builder summarizePart(BlobReference reference, BackupPart part) {
         List<BlobReference> lastBlobs = Stream.concat(
                         Stream.of(reference),
-                        part.getRunsList().stream().flatMap(run -> run.getFilesList().stream()).map(BlobSpan::getBlob))
+                        part.getRunsList().stream()
+                                .flatMap(run -> run.getFilesList().stream())
+                                .map(BlobSpan::getBlob))
                 .toList();
         return PartSummary.newBuilder()
                 .setPart(reference)
                 .setIncremental(part.getIncremental())
                 .setUnconfirmed(part.getUnconfirmed())
                 .setRowCount(part.getRowCount())
-                .setStoredByteCount(lastBlobs.stream().mapToLong(FileBuffer::getFileSize).sum())
- .setFileListHash(lastBlobs.stream().mapToLong(blob -> ListingCheck.hashFile(blob.getFile(), FileBuffer.getFileSize(blob))).sum());
+                .setStoredByteCount(
+                        lastBlobs.stream().mapToLong(FileBuffer::getFileSize).sum())
+                .setFileListHash(lastBlobs.stream()
+                        .mapToLong(blob -> ListingCheck.hashFile(blob.getFile(), FileBuffer.getFileSize(blob)))
+                        .sum());
     }
 
     /** Unlike one of the default factory, the thread inherits the low priority of the upload. */

@@ -9,7 +9,6 @@ import io.shardfence.protocol.wire.BlockIndex;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.RowList;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -29,8 +28,10 @@ final class RunCursor implements Comparable<RunCursor> {
     private final int rank;
     private final long lastPosition;
     private final int maxReadBytes;
-    private final Iterator<BlobSpan> files;
 
+    private final List<BlobSpan> files;
+
+    private int fileIndex;
     private long firstPosition;
     /** Falls to one block whenever blocks are skipped, and doubles with each read up to {@code maxReadBytes}. */
     private long readAheadBytes;
@@ -44,8 +45,11 @@ final class RunCursor implements Comparable<RunCursor> {
     private Row row = Row.getDefaultInstance();
     private long position;
 
-    /** {@code blocks} has those at the end of a range, with which the next range may begin. */
-    record Caches(BlobCache indexes, BlobCache blocks) {}
+    record Caches(BlobCache indexes, BlockCache blocks) {}
+
+    private interface KeyReader {
+        ByteString readFirstKey(BlobSpan span) throws IOException;
+    }
 
     RunCursor(Caches caches, BackupRun run, int rank, long firstPosition, long lastPosition, int maxReadBytes) {
         this.caches = caches;
@@ -55,8 +59,7 @@ final class RunCursor implements Comparable<RunCursor> {
         this.maxReadBytes = maxReadBytes;
         readAheadBytes = maxReadBytes;
         holdsDeletes = run.getDeleteVersion() != 0;
-        files = selectOverlapping(run.getFilesList(), BlobSpan::getFirstPosition, BlobSpan::getLastPosition)
-                .iterator();
+        files = selectOverlapping(run.getFilesList(), BlobSpan::getFirstPosition, BlobSpan::getLastPosition);
     }
 
     Row getRow() {
@@ -89,6 +92,56 @@ final class RunCursor implements Comparable<RunCursor> {
         readAheadBytes = 0;
     }
 
+    /**
+     * In place of the first {@link #advance}, leaves out the keys at the first position that precede {@code firstKey}. The indexes have only
+     * positions, so it bisects the files and blocks of a tag by their first rows.
+     */
+    boolean seekKey(ByteString firstKey) throws IOException {
+        if (!firstKey.isEmpty() && !files.isEmpty()) {
+            fileIndex = findSpan(
+                    files,
+                    firstKey,
+                    file -> readFirstKey(
+                            file,
+                            caches.indexes()
+                                    .readBlob(file.getBlob(), BlockIndex.parser())
+                                    .getBlocks(0)));
+            BlobSpan file = files.get(fileIndex++);
+            openFile(file);
+            blocks = blocks.subList(findSpan(blocks, firstKey, block -> readFirstKey(file, block)), blocks.size());
+        }
+        boolean hasRow = advance();
+        while (hasRow && position == firstPosition && KEY_ORDER.compare(row.getKey(), firstKey) < 0) {
+            hasRow = advance();
+        }
+        return hasRow;
+    }
+
+    /** Returns the index of the last of {@code spans} that does not begin after {@code key} at the first position, or 0. */
+    private int findSpan(List<BlobSpan> spans, ByteString key, KeyReader keys) throws IOException {
+        int low = 0;
+        int high = findFirstMatch(spans, span -> Long.compareUnsigned(span.getFirstPosition(), firstPosition) > 0) - 1;
+        while (low < high) {
+            int middle = (low + high + 1) >>> 1;
+            if (KEY_ORDER.compare(keys.readFirstKey(spans.get(middle)), key) <= 0) {
+                low = middle;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return low;
+    }
+
+    private ByteString readFirstKey(BlobSpan file, BlobSpan block) throws IOException {
+        BlobReference reference =
+                block.getBlob().toBuilder().setFile(file.getBlob().getFile()).build();
+        return caches.indexes()
+                .reader
+                .readBlob(reference, RowList.parser())
+                .getRows(0)
+                .getKey();
+    }
+
     /** As {@link #advance}, and leaves out the files and blocks that end before {@code minPosition}. It may stop before that position. */
     boolean advanceTo(long minPosition) throws IOException {
         firstPosition = minPosition;
@@ -112,25 +165,26 @@ final class RunCursor implements Comparable<RunCursor> {
                 rows = selectOverlapping(readBlock().getRowsList(), RunCursor::hashKey, RunCursor::hashKey)
                         .iterator();
                 blockIndex++;
-            } else if (files.hasNext()) {
-                BlobSpan file = files.next();
-                if (endsBeforeFirstPosition(file)) {
-                    continue;
+            } else if (fileIndex < files.size()) {
+                BlobSpan file = files.get(fileIndex++);
+                if (!endsBeforeFirstPosition(file)) {
+                    openFile(file);
                 }
-                fileName = file.getBlob().getFile();
-                blocks = selectOverlapping(
-                        readIndex(file).getBlocksList(),
-                        BlobSpan::getFirstPosition,
-                        BlobSpan::getLastPosition);
-                blockIndex = 0;
             } else {
                 return false;
             }
         }
         row = rows.next();
         position = hashKey(row);
-        caches.blocks().reader.checkRow(fileName, position, row);
+        caches.indexes().reader.checkRow(fileName, position, row);
         return true;
+    }
+
+    private void openFile(BlobSpan file) throws IOException {
+        fileName = file.getBlob().getFile();
+        blocks = selectOverlapping(
+                readIndex(file).getBlocksList(), BlobSpan::getFirstPosition, BlobSpan::getLastPosition);
+        blockIndex = 0;
     }
 
     /** The blocks of a small file that lies within the positions are read in the same request. */
@@ -140,8 +194,8 @@ final class RunCursor implements Comparable<RunCursor> {
         if (FileBuffer.getFileSize(index) <= readAheadBytes
                 && Long.compareUnsigned(firstPosition, file.getFirstPosition()) <= 0
                 && Long.compareUnsigned(file.getLastPosition(), lastPosition) <= 0) {
-            readBytes = caches.blocks().reader.readBytes(fileName, 0, (int) FileBuffer.getFileSize(index));
-            return caches.blocks().reader.decodeBlob(index, readBytes, 0, BlockIndex.parser());
+            readBytes = caches.indexes().reader.readBytes(fileName, 0, (int) FileBuffer.getFileSize(index));
+            return caches.indexes().reader.decodeBlob(index, readBytes, 0, BlockIndex.parser());
         }
         readBytes = new byte[0];
         return caches.indexes().readBlob(index, BlockIndex.parser());
@@ -150,10 +204,11 @@ final class RunCursor implements Comparable<RunCursor> {
     private RowList readBlock() throws IOException {
         BlobReference block =
                 blocks.get(blockIndex).getBlob().toBuilder().setFile(fileName).build();
-        if (blockIndex == 0 && caches.blocks().findMessage(block) instanceof RowList cached) {
+        RowList cached = blockIndex == 0 ? caches.blocks().findRows(block) : null;
+        if (cached != null) {
             return cached;
         }
-        BlobReader reader = caches.blocks().reader;
+        BlobReader reader = caches.indexes().reader;
         if (block.getOffset() < readOffset || FileBuffer.getFileSize(block) > readOffset + readBytes.length) {
             readOffset = block.getOffset();
             long endOffset = FileBuffer.getFileSize(block);
@@ -169,7 +224,7 @@ final class RunCursor implements Comparable<RunCursor> {
         }
         RowList decoded = reader.decodeBlob(block, readBytes, readOffset, RowList.parser());
         if (blockIndex == blocks.size() - 1) {
-            caches.blocks().addMessage(block, decoded);
+            caches.blocks().addRows(block, decoded);
         }
         return decoded;
     }

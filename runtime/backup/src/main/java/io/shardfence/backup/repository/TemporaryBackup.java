@@ -72,8 +72,9 @@ public final class TemporaryBackup implements BlobReader.FileReader, Closeable {
     /** Returns one run with the rows of {@code runs}, of which the first one with a key prevails. */
     public BackupRun mergeRuns(List<BackupRun> runs) throws IOException {
         RunWriter merged = createRun();
-        BackupReader.mergeRuns(
-                new RunCursor.Caches(new BlobCache(reader), new BlobCache(reader)), runs, 0, -1, (position, row) -> {
+        BackupReader.visitRows(
+                new MergeCursor(new RunCursor.Caches(new BlobCache(reader), new BlockCache()), runs, 0, -1),
+                (position, row) -> {
                     merged.addRow(position, row);
                     return true;
                 });
@@ -82,8 +83,8 @@ public final class TemporaryBackup implements BlobReader.FileReader, Closeable {
 
     /** Describes the rows of {@code chunks}. Of {@code runs}, the first one with a key prevails. */
     public PartSummary writePart(List<ChunkRange> chunks, List<BackupRun> runs) throws IOException {
-        return PartSummary.newBuilder()
-                .setPart(writeRecord(BackupPart.newBuilder().addAllRuns(runs).build()))
+        BackupPart part = BackupPart.newBuilder().addAllRuns(runs).build();
+        return PartWriter.summarizePart(writeRecord(part), part)
                 .addAllChunks(chunks)
                 .build();
     }

@@ -205,10 +205,8 @@ final class S3Store implements ObjectStore {
     private List<ListObjectsV2Response> listPages(String keyPrefix, @Nullable String delimiter, Runnable onPage)
             throws IOException {
         List<ListObjectsV2Response> pages = new ArrayList<>();
-        ListObjectsV2Request.Builder request = ListObjectsV2Request.builder()
-                .bucket(bucket)
-                .prefix(keyPrefix)
-                .delimiter(delimiter);
+        ListObjectsV2Request.Builder request =
+                ListObjectsV2Request.builder().bucket(bucket).prefix(keyPrefix).delimiter(delimiter);
         while (true) {
             ListObjectsV2Response page = retries.sendRequest(() -> client.listObjectsV2(request.build()));
             pages.add(page);

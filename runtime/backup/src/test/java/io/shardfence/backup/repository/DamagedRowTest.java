@@ -63,9 +63,7 @@ class DamagedRowTest {
                     BackupRun.newBuilder().addFiles(allPositions.setBlob(index)).build();
 
             assertThatThrownBy(new RunCursor(
-                            new RunCursor.Caches(
-                                    new BlobCache(repository.getBlobReader()),
-                                    new BlobCache(repository.getBlobReader())),
+                            new RunCursor.Caches(new BlobCache(repository.getBlobReader()), new BlockCache()),
                             run,
                             0,
                             0,

@@ -53,7 +53,9 @@ class RequestCountTest {
                     return method.invoke(store, arguments);
                 });
         repository = Repository.openOrCreate(
-                counting, RepositoryAccess.newBuilder().setLocation("s3://bucket").build(), "cluster");
+                counting,
+                RepositoryAccess.newBuilder().setLocation("s3://bucket").build(),
+                "cluster");
         id = new Catalog(repository).createBackupId(0);
         requests.clear();
     }
@@ -68,7 +70,11 @@ class RequestCountTest {
     @Test
     void smallPartIsReadInTwoRequests() throws Exception {
         BackupReader reader = new BackupReader(
-                repository, BackupManifest.newBuilder().setChunkCount(1).addLayers(writeLayer(1)).build());
+                repository,
+                BackupManifest.newBuilder()
+                        .setChunkCount(1)
+                        .addLayers(writeLayer(1))
+                        .build());
         RowCounter counter = new RowCounter();
         requests.clear();
 
@@ -116,7 +122,9 @@ class RequestCountTest {
 
     private Path findFile(String namePrefix) throws IOException {
         try (Stream<Path> files = Files.list(directory.resolve(Catalog.getShardDirectory(id, FIRST_SHARD + 7)))) {
-            return files.filter(file -> file.getFileName().toString().startsWith(namePrefix)).findFirst().orElseThrow();
+            return files.filter(file -> file.getFileName().toString().startsWith(namePrefix))
+                    .findFirst()
+                    .orElseThrow();
         }
     }
 
@@ -124,7 +132,8 @@ class RequestCountTest {
         BackupLayer.Builder layer = BackupLayer.newBuilder();
         for (int index = 0; index < shardCount; index++) {
             uploadShard(FIRST_SHARD + index);
-            PartSummary part = new Catalog(repository).findPart(id, FIRST_SHARD + index).orElseThrow();
+            PartSummary part =
+                    new Catalog(repository).findPart(id, FIRST_SHARD + index).orElseThrow();
             layer.addParts(part.toBuilder().addChunks(ChunkSpace.createRange(index, index + 1)));
         }
         return repository.writeRecord(Catalog.getDataDirectory(id) + "/layer", layer.build());

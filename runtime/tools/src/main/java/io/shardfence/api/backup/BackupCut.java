@@ -1,12 +1,12 @@
 package io.shardfence.api.backup;
 
-import io.shardfence.protocol.wire.BackupSpec;
-import io.shardfence.protocol.CutPause;
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.protocol.ChunkSpace;
+import io.shardfence.protocol.CutPause;
 import io.shardfence.protocol.Histories;
 import io.shardfence.protocol.wire.BackupQuery;
 import io.shardfence.protocol.wire.BackupReply;
+import io.shardfence.protocol.wire.BackupSpec;
 import io.shardfence.protocol.wire.CutAction;
 import io.shardfence.protocol.wire.Hold;
 import io.shardfence.protocol.wire.ShardCut;
@@ -54,7 +54,8 @@ public final class BackupCut implements AutoCloseable {
 
     /** As the other {@code takeCut}, with a pause that is never raised. */
     public boolean takeCut(StatusReply status, Duration maxPause, Duration retryDuration) throws InterruptedException {
-        BackupSpec spec = BackupSpec.newBuilder().setMaxPauseMs((int) maxPause.toMillis()).build();
+        BackupSpec spec =
+                BackupSpec.newBuilder().setMaxPauseMs((int) maxPause.toMillis()).build();
         return takeCut(status, new CutPause(spec, 0, status.getShardCount()), retryDuration);
     }
 
@@ -67,7 +68,11 @@ public final class BackupCut implements AutoCloseable {
         TakeCut.Builder request = TakeCut.newBuilder().setBackupId(backupId);
         for (int attempt = 1; ; attempt++) {
             long attemptStartNs = System.nanoTime();
-            ClusterCut cut = runAttempt(request.setAttempt(attempt).setMaxPauseMs(pause.getPauseMs()).build(), status.getShardCount());
+            ClusterCut cut = runAttempt(
+                    request.setAttempt(attempt)
+                            .setMaxPauseMs(pause.getPauseMs())
+                            .build(),
+                    status.getShardCount());
             Failures.requireOk(cut.outcome());
             if (cut.oneInstant() || System.nanoTime() - startNs >= retryDuration.toNanos()) {
                 shards = refineCuts(cut.shards(), status.getChunkCount());
