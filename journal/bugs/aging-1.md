@@ -13,8 +13,25 @@
 
 **Cost.** A rolling restart can wait for as long as the backup's uploads take, and without limit for a paused backup. The reply names the job.
 
-**Still open.** Two crashes among one shard's replicas still lose the cut, as does a move of two replicas that began before it. Servers of 0.7.0 report no cuts, so the restarts of that upgrade are not protected.
-`CrashedCutTest` shows the two crashes, and is expected to fail. A fix must keep the cut on disk, which the option below would.
+**Second fix: the cut survives crashes.** Two crashes among one shard's replicas still lost the cut, however far apart. A replica now saves a cut that is still pinned after 60 s as two checkpoints, of its rows and its delete records,
+and pins it again at its next start. Their label has the shard's extents and row format at the cut. It needs cluster version 9, because 0.7.0 would take that label for a rebuild's.
 
-**Rejected,** by reading: a checkpoint of each cut, as a rebuild's source has. It must be made at the cut, because RocksDB cannot checkpoint an older snapshot. Each one flushes the memtable on the writer thread, and a server has 30 or more replicas.
-Every backup would so add that many files to level 0 while writes are paused, and the write throttle begins at 16.
+RocksDB cannot checkpoint an older snapshot, and the first analysis concluded that a checkpoint must be made at the cut. That was a wrong guess. `SnapshotRenewer` already moves a view onto the present files, and keeps the rows that differ.
+`ViewCheckpoints` renews the view at the instant of the hard links, and writes those differences into the checkpoint.
+
+| Option | Verdict |
+|---|---|
+| A checkpoint at the cut | Rejected, by reading. Each needs a flush while writes are paused, a server has 30 replicas, and the write throttle begins at 16 files in level 0. Every attempt of every backup would pay. |
+| The same, with one flush at the first write after the pause | Rejected, by reading. Followers apply the cut only just before that write, so most replicas would still need their own flush. |
+| Let the last holder upload without a confirmation | The backup would not count as intact, and a third crash would still lose it. |
+| **A later checkpoint of the view** | Chosen. Backups that end within a minute pay nothing, and all cuts of a server share two flushes. |
+
+A resumed cut never confirms that no write has followed it, and every later `TakeCut` of its id replaces it.
+
+**Tests.** `CrashedCutTest` crashes all three replicas, for a full and an incremental backup, and checks the rows. `ViewCheckpointsTest` compares a saved snapshot with the original after overwrites, range deletions and ingestions.
+On three real servers with 12 shards, a paused backup got 68 s of overwrites and deletes, and then each server was killed in turn. It ended with its first cut, its export equalled the 20,000 rows of that cut, and no checkpoint was left (one run).
+
+**Cost.** The links keep files that compaction has replaced. As for rebuilds, the store deletes checkpoints that would take a third of its spare space, and makes none on a disk that is short of it. The cut is then only in memory again.
+The writer thread waits for one small flush, and lists the store's files once for each checkpoint. Neither was measured on a large store.
+
+**Limits.** A cut is still lost if two of its replicas are rebuilt or replaced, or restart within its first minute. `node can-restart` still waits, because a heartbeat does not say whether a cut is saved. Servers of 0.7.0 report no cuts, so the restarts of that upgrade are not protected.

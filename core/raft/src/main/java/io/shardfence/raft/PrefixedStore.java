@@ -1,5 +1,6 @@
 package io.shardfence.raft;
 
+import com.google.protobuf.ByteString;
 import io.shardfence.protocol.env.BulkVisitor;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.KeyValueStore;
@@ -74,6 +75,11 @@ public final class PrefixedStore implements KeyValueStore {
     @Override
     public StoreSnapshot openSnapshot(KeyRange range) {
         return new Snapshot(getOpenStore().openSnapshot(addPrefix(range)));
+    }
+
+    /** Returns {@code snapshot}, which is of the underlying store and within this namespace, with the keys of this store. */
+    public StoreSnapshot adoptSnapshot(StoreSnapshot snapshot) {
+        return new Snapshot(snapshot);
     }
 
     @Override
@@ -198,6 +204,11 @@ public final class PrefixedStore implements KeyValueStore {
                     maxBytes,
                     check,
                     export -> onEnd.accept(convertExport(export)));
+        }
+
+        @Override
+        public void saveCheckpoint(ByteString label) {
+            snapshot.saveCheckpoint(label);
         }
 
         @Override

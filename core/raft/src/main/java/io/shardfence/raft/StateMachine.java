@@ -3,6 +3,8 @@ package io.shardfence.raft;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.env.RowCheck;
+import io.shardfence.protocol.env.StoreSnapshot;
+import io.shardfence.protocol.wire.RaftOutgoingSnapshot;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +54,20 @@ public interface StateMachine {
 
     /** The group was removed, or its state is discarded for a snapshot, after which a new instance is opened. */
     void close();
+
+    /** Hands over, at the start, a checkpoint that an earlier process has saved under {@link #encodeCheckpointLabel}. */
+    default void resumeCheckpoint(ByteString label, StoreSnapshot checkpoint) {
+        checkpoint.close();
+    }
+
+    /** Returns the argument of {@link StoreSnapshot#saveCheckpoint} for a machine of {@code group}. {@code label} must not be empty. */
+    static ByteString encodeCheckpointLabel(int group, ByteString label) {
+        return RaftOutgoingSnapshot.newBuilder()
+                .setGroup(group)
+                .setMachineLabel(label)
+                .build()
+                .toByteString();
+    }
 
     /** Returns whether it has requested a rebuild because of damage. The source then reads all its rows before it offers. */
     default boolean isDamaged() {

@@ -309,6 +309,10 @@ public final class FakeDisk implements HistoryStore {
         checkpoints.clear();
     }
 
+    public int getCheckpointCount() {
+        return checkpoints.size();
+    }
+
     Map<ByteString, Checkpoint> getCheckpoints() {
         return checkpoints;
     }

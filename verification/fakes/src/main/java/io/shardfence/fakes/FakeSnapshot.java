@@ -1,5 +1,6 @@
 package io.shardfence.fakes;
 
+import com.google.protobuf.ByteString;
 import io.shardfence.protocol.env.BulkVisitor;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.RowCheck;
@@ -26,7 +27,7 @@ final class FakeSnapshot implements StoreSnapshot {
     private final FakeStateStore store;
     private final KeyRange range;
     private final StateImage image;
-    private final Runnable onClose;
+    private Runnable onClose;
     private boolean closed;
     private @Nullable StoreFiles files;
 
@@ -173,6 +174,11 @@ final class FakeSnapshot implements StoreSnapshot {
     @Override
     public @Nullable StoreFiles getFiles() {
         return files;
+    }
+
+    @Override
+    public void saveCheckpoint(ByteString label) {
+        onClose = store.saveCheckpoint(label, new FakeDisk.Checkpoint(range, image));
     }
 
     @Override

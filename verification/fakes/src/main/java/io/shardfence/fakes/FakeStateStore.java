@@ -303,13 +303,21 @@ public final class FakeStateStore implements StateStore {
 
     private StoreSnapshot openCheckpointSnapshot(ByteString label, FakeDisk.Checkpoint checkpoint) {
         openSnapshotCount++;
-        return new FakeSnapshot(this, checkpoint.range(), checkpoint.image(), () -> {
-                    unflushedCheckpoints.remove(label);
-                    process.schedule(
-                            CHECKPOINT_DELETION_DELAY_MS,
-                            () -> disk.getCheckpoints().remove(label));
-                })
+        return new FakeSnapshot(this, checkpoint.range(), checkpoint.image(), () -> deleteCheckpoint(label))
                 .addFiles(process.getRandom());
+    }
+
+    /** The committed batches become durable with it, and the open one does not. Returns the task that deletes it. */
+    Runnable saveCheckpoint(ByteString label, FakeDisk.Checkpoint checkpoint) {
+        unflushedCheckpoints.put(label, checkpoint);
+        flushCommittedBatches(() -> {});
+        return () -> deleteCheckpoint(label);
+    }
+
+    private void deleteCheckpoint(ByteString label) {
+        unflushedCheckpoints.remove(label);
+        process.schedule(
+                CHECKPOINT_DELETION_DELAY_MS, () -> disk.getCheckpoints().remove(label));
     }
 
     @Override
@@ -328,6 +336,10 @@ public final class FakeStateStore implements StateStore {
     @Override
     public void flush(Runnable onDurable) {
         commit();
+        flushCommittedBatches(onDurable);
+    }
+
+    private void flushCommittedBatches(Runnable onDurable) {
         long batchNumber = history.getLastBatchNumber();
         long lastIngestionSequence = ingestionSequence;
         List<ByteString> labels = List.copyOf(unflushedCheckpoints.keySet());

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * The cuts that backups have yet to upload. A replica keeps its cut only in memory, a new replica has none, and an upload needs a second
+ * The cuts that backups have yet to upload. A replica may fail to save its cut, a new replica has none, and an upload needs a second
  * replica that confirms it. A backup that loses the cut of one shard discards the uploads of all. See journal/bugs/aging-1.md.
  */
 public final class PendingCuts {

@@ -1,5 +1,6 @@
 package io.shardfence.protocol.env;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -97,6 +98,12 @@ public interface StoreSnapshot extends AutoCloseable {
             long maxBytes,
             RowCheck check,
             Consumer<TableExport> onEnd);
+
+    /**
+     * Makes this a {@link StateStore#openCheckpoint checkpoint} for later processes, soon and at the cost of one flush. The store may
+     * decline for lack of space. It is called at most once, after the batch in which the snapshot was opened has been committed.
+     */
+    void saveCheckpoint(ByteString label);
 
     /** Returns null unless this is a {@link StateStore#openCheckpoint checkpoint}. */
     default @Nullable StoreFiles getFiles() {

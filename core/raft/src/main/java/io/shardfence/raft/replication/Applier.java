@@ -3,6 +3,7 @@ package io.shardfence.raft.replication;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.env.DamagedKeysException;
 import io.shardfence.protocol.env.RowCheck;
+import io.shardfence.protocol.env.StoreSnapshot;
 import io.shardfence.protocol.wire.RaftAppliedState;
 import io.shardfence.protocol.wire.RaftCheckpoint;
 import io.shardfence.protocol.wire.RaftRebuild;
@@ -101,6 +102,14 @@ public final class Applier {
     public void reportDamagedRow() {
         if (machine != null) {
             machine.onDamagedRow();
+        }
+    }
+
+    public void resumeCheckpoint(ByteString label, StoreSnapshot checkpoint) {
+        if (machine == null || store == null) {
+            checkpoint.close();
+        } else {
+            machine.resumeCheckpoint(label, store.adoptSnapshot(checkpoint));
         }
     }
 

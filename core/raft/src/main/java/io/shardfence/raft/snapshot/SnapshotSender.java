@@ -40,6 +40,10 @@ public final class SnapshotSender {
             StoreSnapshot checkpoint) {
         RaftOutgoingSnapshot record = Protos.parse(RaftOutgoingSnapshot.parser(), label.toByteArray());
         SnapshotGroup group = groups.get(record.getGroup());
+        if (group != null && !record.getMachineLabel().isEmpty()) {
+            group.getApplier().resumeCheckpoint(record.getMachineLabel(), checkpoint);
+            return;
+        }
         if (group == null
                 || !group.getApplier().hasUsableState()
                 || group.getApplier().getAppliedIndex() < record.getState().getIndex()

@@ -2,8 +2,11 @@ package io.shardfence.shard.backup;
 
 import static io.shardfence.shard.context.QueryReplies.createReply;
 
+import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.env.Lane;
+import io.shardfence.protocol.env.StoreSnapshot;
 import io.shardfence.protocol.wire.BackupQuery;
 import io.shardfence.protocol.wire.BackupReply;
 import io.shardfence.protocol.wire.CutAction;
@@ -11,17 +14,22 @@ import io.shardfence.protocol.wire.CutPageRequest;
 import io.shardfence.protocol.wire.Dispute;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.ResultCode;
+import io.shardfence.protocol.wire.SavedCut;
 import io.shardfence.protocol.wire.ScrubMessage;
 import io.shardfence.protocol.wire.ShardCut;
 import io.shardfence.protocol.wire.ShardEntry;
+import io.shardfence.protocol.wire.ShardEntryId;
 import io.shardfence.protocol.wire.ShardQueryReply;
 import io.shardfence.protocol.wire.TakeCut;
 import io.shardfence.raft.Replica;
 import io.shardfence.shard.context.Proposals;
 import io.shardfence.shard.request.OperationHandler;
+import io.shardfence.shard.state.PinnedRows;
 import io.shardfence.shard.state.ShardState;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -51,6 +59,9 @@ public final class BackupCuts {
     private final Consumer<Dispute> mismatchListener;
     /** Least recently used first. */
     private final Object2ObjectLinkedOpenHashMap<String, Backup> backups = new Object2ObjectLinkedOpenHashMap<>();
+
+    /** Those of an earlier process that make no cut yet. The first tick closes them. */
+    private final Map<SavedCut, StoreSnapshot> unpairedCheckpoints = new LinkedHashMap<>();
 
     private long lastWriteIndex;
 
@@ -165,16 +176,65 @@ public final class BackupCuts {
         long leadershipId = state.getHistory().getCurrentEntry().getLeadershipId();
         Backup backup = backups.get(entry.getBackupId());
         if (backup != null && entry.getAttempt() > backup.getPinnedAttempt()) {
-            backup.replaceCut(new PinnedCut(
-                    server,
-                    state,
-                    snapshots,
-                    entry,
-                    index,
-                    leadershipId,
-                    new CutConfirmer(server, state.getShard(), replica, ownOrigin, mismatchListener),
-                    () -> retainBackup(entry.getBackupId())));
+            PinnedRows rows = new PinnedRows(state);
+            ShardCut cut = ShardCut.newBuilder()
+                    .setShard(state.getShard())
+                    .setIndex(index)
+                    .setLeadershipId(leadershipId)
+                    .setRowVersion(rows.getFormat().getVersion())
+                    .setChunkCount(state.getSpace().chunkCount())
+                    .addAllChunks(rows.getChunks())
+                    .build();
+            backup.replaceCut(createCut(entry, cut, rows));
         }
+    }
+
+    /**
+     * Pins a cut of an earlier process once it has both of its checkpoints. It counts as attempt 0, so that every later {@code TakeCut}
+     * replaces it: after a restore of volumes, another backup can have its id.
+     */
+    public void resumeCheckpoint(ByteString label, StoreSnapshot checkpoint) {
+        SavedCut saved = Protos.parse(SavedCut.parser(), label);
+        ShardCut cut = saved.getCut();
+        ShardEntryId entry = ShardEntryId.newBuilder()
+                .setLeadershipId(cut.getLeadershipId())
+                .setIndex(cut.getIndex())
+                .build();
+        StoreSnapshot other = state.getHistory().containsEntry(entry)
+                ? unpairedCheckpoints.remove(saved.toBuilder()
+                        .setHasDeleteRecords(!saved.getHasDeleteRecords())
+                        .build())
+                : null;
+        if (other == null) {
+            unpairedCheckpoints.put(saved, checkpoint);
+            return;
+        }
+        PinnedRows rows = saved.getHasDeleteRecords()
+                ? PinnedRows.resumeCheckpoints(state, saved.getLayout(), other, checkpoint)
+                : PinnedRows.resumeCheckpoints(state, saved.getLayout(), checkpoint, other);
+        PinnedCut pinned =
+                createCut(TakeCut.newBuilder().setBackupId(saved.getBackupId()).build(), cut, rows);
+        pinned.markResumed();
+        Backup backup = retainBackup(saved.getBackupId());
+        // The crash may have preceded the deletion of an earlier attempt's checkpoints.
+        if (backup.pinned != null && backup.pinned.getCut().getIndex() > cut.getIndex()) {
+            pinned.close();
+        } else {
+            backup.replaceCut(pinned);
+        }
+        // This process has not seen which entries since the cut were writes.
+        lastWriteIndex = Math.max(lastWriteIndex, replica.getAppliedIndex());
+    }
+
+    private PinnedCut createCut(TakeCut entry, ShardCut cut, PinnedRows rows) {
+        return new PinnedCut(
+                server,
+                snapshots,
+                entry,
+                cut,
+                rows,
+                new CutConfirmer(server, state.getShard(), replica, ownOrigin, mismatchListener),
+                () -> retainBackup(entry.getBackupId()));
     }
 
     /** A replica that has yet to apply the cut answers a later repetition of the request. */
@@ -211,7 +271,22 @@ public final class BackupCuts {
         lastWriteIndex = index;
     }
 
-    public void releaseIdle(long nowMs) {
+    public void onTick(long nowMs) {
+        closeUnpairedCheckpoints();
+        releaseIdle(nowMs);
+        for (Backup backup : backups.values()) {
+            if (backup.pinned != null) {
+                backup.pinned.saveCheckpointsIfDue(nowMs);
+            }
+        }
+    }
+
+    private void closeUnpairedCheckpoints() {
+        unpairedCheckpoints.values().forEach(StoreSnapshot::close);
+        unpairedCheckpoints.clear();
+    }
+
+    private void releaseIdle(long nowMs) {
         long timeoutMs = server.store().isDiskNearlyFull() ? FULL_DISK_IDLE_TIMEOUT_MS : IDLE_TIMEOUT_MS;
         while (!backups.isEmpty() && nowMs - backups.values().iterator().next().lastUseMs >= timeoutMs) {
             releaseBackup(backups.firstKey());
@@ -219,6 +294,7 @@ public final class BackupCuts {
     }
 
     public void closeCuts() {
+        closeUnpairedCheckpoints();
         backups.values().forEach(backup -> backup.replaceCut(null));
     }
 

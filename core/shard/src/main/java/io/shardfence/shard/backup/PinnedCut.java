@@ -1,21 +1,24 @@
 package io.shardfence.shard.backup;
 
+import com.google.protobuf.ByteString;
 import io.shardfence.protocol.env.BackupWorkers;
 import io.shardfence.protocol.env.BackupWorkers.CutPage;
 import io.shardfence.protocol.env.BackupWorkers.CutSource;
 import io.shardfence.protocol.env.Scheduler;
+import io.shardfence.protocol.env.VersionRange;
 import io.shardfence.protocol.wire.CutPageRequest;
 import io.shardfence.protocol.wire.RowCursor;
+import io.shardfence.protocol.wire.SavedCut;
 import io.shardfence.protocol.wire.ScrubDigest;
 import io.shardfence.protocol.wire.ScrubMessage;
 import io.shardfence.protocol.wire.ShardCut;
 import io.shardfence.protocol.wire.TakeCut;
 import io.shardfence.protocol.wire.UploadCut;
 import io.shardfence.protocol.wire.WorkProgress;
+import io.shardfence.raft.StateMachine;
 import io.shardfence.shard.context.ServerContext;
 import io.shardfence.shard.state.PinnedRows;
 import io.shardfence.shard.state.RowPage;
-import io.shardfence.shard.state.ShardState;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -32,6 +35,9 @@ final class PinnedCut {
     /** A replica whose read of one page takes this long leaves the upload to another. */
     private static final long SLOW_READ_MS = 60_000;
 
+    /** Most cuts are uploaded sooner, and then cost no checkpoint. Crashes within this time lose only that much work. */
+    private static final long CHECKPOINT_DELAY_MS = 60_000;
+
     private final ServerContext server;
     private final OpenSnapshots snapshots;
     private final TakeCut entry;
@@ -45,6 +51,7 @@ final class PinnedCut {
     private Scheduler.@Nullable Cancellable upload;
     private WorkProgress progress = WorkProgress.getDefaultInstance();
     private long snapshotId;
+    private long checkpointTimeMs;
     /** Whether the coordinator saw no other live replica at its last poll. This replica alone cannot tell that from a partition. */
     private boolean isSoleReplica;
 
@@ -52,30 +59,49 @@ final class PinnedCut {
     private boolean hasUnconfirmedPage;
     private boolean closed;
 
-    /** Must run while {@code entry}, at {@code index}, is applied. */
+    /** {@code cut} describes {@code rows}. */
     PinnedCut(
             ServerContext server,
-            ShardState state,
             OpenSnapshots snapshots,
             TakeCut entry,
-            long index,
-            long leadershipId,
+            ShardCut cut,
+            PinnedRows rows,
             CutConfirmer confirmer,
             Runnable onRead) {
         this.confirmer = confirmer;
         this.server = server;
         this.snapshots = snapshots;
         this.entry = entry;
+        this.cut = cut;
+        this.rows = rows;
         this.onRead = onRead;
-        rows = new PinnedRows(state);
-        cut = ShardCut.newBuilder()
-                .setShard(state.getShard())
-                .setIndex(index)
-                .setLeadershipId(leadershipId)
-                .setRowVersion(rows.getFormat().getVersion())
-                .setChunkCount(state.getSpace().chunkCount())
-                .addAllChunks(rows.getChunks())
+        checkpointTimeMs = server.getNowMs() + CHECKPOINT_DELAY_MS;
+    }
+
+    /** The cut is that of an earlier process, which may have passed on unconfirmed pages. */
+    void markResumed() {
+        checkpointTimeMs = Long.MAX_VALUE;
+        hasUnconfirmedPage = true;
+    }
+
+    /** Release 0.7.0 would take such a checkpoint for that of a rebuild. */
+    void saveCheckpointsIfDue(long nowMs) {
+        if (nowMs < checkpointTimeMs
+                || server.env().version().getReport().getActiveVersion() < VersionRange.VERSION_9) {
+            return;
+        }
+        checkpointTimeMs = Long.MAX_VALUE;
+        rows.saveCheckpoints(encodeLabel(false), encodeLabel(true));
+    }
+
+    private ByteString encodeLabel(boolean hasDeleteRecords) {
+        SavedCut saved = SavedCut.newBuilder()
+                .setBackupId(entry.getBackupId())
+                .setCut(cut)
+                .setLayout(rows.getLayout())
+                .setHasDeleteRecords(hasDeleteRecords)
                 .build();
+        return StateMachine.encodeCheckpointLabel(cut.getShard(), saved.toByteString());
     }
 
     int getAttempt() {

@@ -7,6 +7,7 @@ import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.ReadPermit;
 import io.shardfence.protocol.env.RowCheck;
+import io.shardfence.protocol.env.StoreSnapshot;
 import io.shardfence.protocol.wire.BuildReply;
 import io.shardfence.protocol.wire.CopyReply;
 import io.shardfence.protocol.wire.CopyRequest;
@@ -277,6 +278,11 @@ final class ShardReplica implements StateMachine {
     }
 
     @Override
+    public void resumeCheckpoint(ByteString label, StoreSnapshot checkpoint) {
+        cuts.resumeCheckpoint(label, checkpoint);
+    }
+
+    @Override
     public void close() {
         readPermits.close();
         resignLeadership();
@@ -477,7 +483,7 @@ final class ShardReplica implements StateMachine {
         operations.expireWaiting(nowMs);
         receiver.onTick(nowMs);
         snapshots.closeIdle(nowMs);
-        cuts.releaseIdle(nowMs);
+        cuts.onTick(nowMs);
         incomingCopies.onTick(nowMs);
         scrubReader.onTick(nowMs);
         if (scrubReader.takePassRequest(nowMs)) {

@@ -1,5 +1,7 @@
 package io.shardfence.shard.state;
 
+import io.shardfence.protocol.ChunkSpace;
+import io.shardfence.protocol.wire.StoredOwnership;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -14,6 +16,24 @@ public record Extent(int start, int end, int owner, long storageId, long mapVers
                 .flatMap(extent -> Stream.of(extent.start(), extent.end()))
                 .toList()
                 .hashCode();
+    }
+
+    static Extent fromStored(StoredOwnership stored) {
+        return new Extent(
+                stored.getChunks().getStart(),
+                stored.getChunks().getEnd(),
+                stored.getOwner(),
+                stored.getStorageId(),
+                stored.getMapVersion());
+    }
+
+    StoredOwnership toStored() {
+        return StoredOwnership.newBuilder()
+                .setChunks(ChunkSpace.createRange(start, end))
+                .setOwner(owner)
+                .setStorageId(storageId)
+                .setMapVersion(mapVersion)
+                .build();
     }
 
     Extent withRange(int newStart, int newEnd) {

@@ -57,10 +57,14 @@ public final class Ownership {
 
     /** Returns the owned chunks, ascending, with adjacent ranges merged. */
     public List<ChunkRange> getOwnedRanges() {
+        return mergeRanges(getOwnedExtents(0, Integer.MAX_VALUE));
+    }
+
+    static List<ChunkRange> mergeRanges(List<Extent> ascendingExtents) {
         List<ChunkRange> ranges = new ArrayList<>();
         int start = 0;
         int end = 0;
-        for (Extent extent : getOwnedExtents(0, Integer.MAX_VALUE)) {
+        for (Extent extent : ascendingExtents) {
             if (extent.start() > end) {
                 addRange(ranges, start, end);
                 start = extent.start();
@@ -160,13 +164,9 @@ public final class Ownership {
 
     private void putExtent(Extent extent) {
         digest += digestExtent(extent) - digestExtent(extents.put(extent.start(), extent));
-        StoredOwnership stored = StoredOwnership.newBuilder()
-                .setChunks(ChunkSpace.createRange(extent.start(), extent.end()))
-                .setOwner(extent.owner())
-                .setStorageId(extent.storageId())
-                .setMapVersion(extent.mapVersion())
-                .build();
-        store.put(StoreKeys.encodeIndex(StoreKeys.EXTENT, extent.start()), stored.toByteArray());
+        store.put(
+                StoreKeys.encodeIndex(StoreKeys.EXTENT, extent.start()),
+                extent.toStored().toByteArray());
     }
 
     private static void addRange(List<ChunkRange> ranges, int start, int end) {

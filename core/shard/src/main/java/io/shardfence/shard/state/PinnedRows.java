@@ -1,15 +1,19 @@
 package io.shardfence.shard.state;
 
+import com.google.protobuf.ByteString;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.env.BackupWorkers.CutPage;
+import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.StoreSnapshot;
 import io.shardfence.protocol.wire.ChunkRange;
 import io.shardfence.protocol.wire.CutPageRequest;
+import io.shardfence.protocol.wire.PinnedRowsLayout;
 import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.ScrubDigest;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,24 +21,64 @@ import org.jspecify.annotations.Nullable;
 public final class PinnedRows implements AutoCloseable {
     private static final long MAX_SCANNED_PAGE_BYTES = 256 << 20;
 
-    private final long byteCount;
+    private final PinnedRowsLayout layout;
     private final ChunkSpace space;
     private final RowFormat format;
     private final List<ChunkRange> chunks;
     private final RowSnapshot rows;
     private final StoreSnapshot deleteRecords;
-    private final int maxDeleteVersion;
-    private final int minDeleteVersion;
 
     public PinnedRows(ShardState state) {
-        byteCount = state.getByteCount();
-        space = state.getSpace();
-        format = state.getRowFormat();
-        chunks = state.ownership.getOwnedRanges();
-        rows = state.openSnapshot(state.ownership.getOwnedExtents(0, Integer.MAX_VALUE));
-        deleteRecords = state.store.openSnapshot(DeleteRecords.getTableRange());
-        maxDeleteVersion = state.deleteRecords.getMaxVersion();
-        minDeleteVersion = state.deleteRecords.getMinVersion();
+        this(
+                state,
+                describeLayout(state),
+                state.store::openSnapshot,
+                state.store.openSnapshot(DeleteRecords.getTableRange()));
+    }
+
+    /** Takes over the two checkpoints that {@link #saveCheckpoints} has left in an earlier process. */
+    public static PinnedRows resumeCheckpoints(
+            ShardState state, PinnedRowsLayout layout, StoreSnapshot rows, StoreSnapshot deleteRecords) {
+        return new PinnedRows(state, layout, range -> rows, deleteRecords);
+    }
+
+    private PinnedRows(
+            ShardState state,
+            PinnedRowsLayout layout,
+            Function<KeyRange, StoreSnapshot> openRows,
+            StoreSnapshot deleteRecords) {
+        this.layout = layout;
+        this.deleteRecords = deleteRecords;
+        space = new ChunkSpace(layout.getChunkCount());
+        format = new RowFormat(layout.getRowVersioning(), layout.getChecksumMarkers());
+        List<Extent> extents =
+                layout.getExtentsList().stream().map(Extent::fromStored).toList();
+        chunks = Ownership.mergeRanges(extents);
+        rows = new RowSnapshot(openRows, space, format, extents, state::reportDamagedRow);
+    }
+
+    private static PinnedRowsLayout describeLayout(ShardState state) {
+        return PinnedRowsLayout.newBuilder()
+                .setByteCount(state.getByteCount())
+                .setChunkCount(state.getSpace().chunkCount())
+                .setRowVersioning(state.getRowFormat().getVersioning())
+                .setChecksumMarkers(state.getRowFormat().getChecksumMarkers())
+                .addAllExtents(state.ownership.getOwnedExtents(0, Integer.MAX_VALUE).stream()
+                        .map(Extent::toStored)
+                        .toList())
+                .setMinDeleteVersion(state.deleteRecords.getMinVersion())
+                .setMaxDeleteVersion(state.deleteRecords.getMaxVersion())
+                .build();
+    }
+
+    public PinnedRowsLayout getLayout() {
+        return layout;
+    }
+
+    /** See {@link StoreSnapshot#saveCheckpoint}. */
+    public void saveCheckpoints(ByteString rowsLabel, ByteString deleteRecordsLabel) {
+        rows.saveCheckpoint(rowsLabel);
+        deleteRecords.saveCheckpoint(deleteRecordsLabel);
     }
 
     public RowFormat getFormat() {
@@ -47,12 +91,14 @@ public final class PinnedRows implements AutoCloseable {
 
     /** Returns whether every delete from {@code rowVersion} on still has its record. */
     public boolean hasChangesFrom(int rowVersion) {
-        return minDeleteVersion <= rowVersion && rowVersion <= format.getVersion();
+        return layout.getMinDeleteVersion() <= rowVersion && rowVersion <= format.getVersion();
     }
 
     /** Includes the versions that have no record here, because another replica may have one. Requires {@link #hasChangesFrom}. */
     public List<Integer> listDeleteVersions(int minVersion) {
-        return IntStream.rangeClosed(minVersion, maxDeleteVersion).boxed().toList();
+        return IntStream.rangeClosed(minVersion, layout.getMaxDeleteVersion())
+                .boxed()
+                .toList();
     }
 
     /** Returns the {@code max_chunk_count} that bounds a page's duration on a replica that can skip no file. */
@@ -60,7 +106,8 @@ public final class PinnedRows implements AutoCloseable {
         long chunkCount = chunks.stream()
                 .mapToLong(range -> range.getEnd() - range.getStart())
                 .sum();
-        return (int) Math.max(1, chunkCount * Math.min(1, MAX_SCANNED_PAGE_BYTES / (double) Math.max(1, byteCount)));
+        return (int) Math.max(
+                1, chunkCount * Math.min(1, MAX_SCANNED_PAGE_BYTES / (double) Math.max(1, layout.getByteCount())));
     }
 
     /** Passes on the page's rows and their digest. A deleted key is a row with an empty value. */

@@ -3,7 +3,6 @@ package io.shardfence.shard.state;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.env.KeyRange;
-import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.env.RowCheck;
 import io.shardfence.protocol.env.StorePage;
 import io.shardfence.protocol.env.StoreSnapshot;
@@ -18,6 +17,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of some ascending extents at one instant. Callbacks never run after {@link #close}. */
@@ -31,7 +31,7 @@ public final class RowSnapshot implements AutoCloseable {
     private final Consumer<String> damageListener;
 
     RowSnapshot(
-            KeyValueStore store,
+            Function<KeyRange, StoreSnapshot> openSnapshot,
             ChunkSpace space,
             RowFormat format,
             List<Extent> extents,
@@ -42,12 +42,17 @@ public final class RowSnapshot implements AutoCloseable {
         this.extents = extents;
         List<KeyRange> ranges = listRanges(RowCursor.getDefaultInstance());
         byte[] none = {StoreKeys.ROW};
-        snapshot = store.openSnapshot(new KeyRange(
+        snapshot = openSnapshot.apply(new KeyRange(
                 ranges.stream()
                         .map(KeyRange::start)
                         .min(Arrays::compareUnsigned)
                         .orElse(none),
                 ranges.stream().map(KeyRange::end).max(Arrays::compareUnsigned).orElse(none)));
+    }
+
+    /** See {@link StoreSnapshot#saveCheckpoint}. */
+    void saveCheckpoint(ByteString label) {
+        snapshot.saveCheckpoint(label);
     }
 
     /** Reads from {@code from} until either limit is reached, with {@link #checkRows}. The callback never runs within the call. */

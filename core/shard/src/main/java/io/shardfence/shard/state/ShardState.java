@@ -400,7 +400,7 @@ public final class ShardState {
     }
 
     public RowSnapshot openSnapshot(List<Extent> extents) {
-        return new RowSnapshot(store, space, rowFormat, extents, this::reportDamagedRow);
+        return new RowSnapshot(store::openSnapshot, space, rowFormat, extents, this::reportDamagedRow);
     }
 
     /** Returns the copy's line in a report. In states FROZEN, PREPARED and APPLIED that is a receipt. */

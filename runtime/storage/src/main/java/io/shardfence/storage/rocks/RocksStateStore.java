@@ -35,6 +35,7 @@ import io.shardfence.storage.rocks.snapshot.LiveRowSource;
 import io.shardfence.storage.rocks.snapshot.RocksSnapshot;
 import io.shardfence.storage.rocks.snapshot.RowTableOutput;
 import io.shardfence.storage.rocks.snapshot.SnapshotRenewer;
+import io.shardfence.storage.rocks.snapshot.ViewCheckpoints;
 import io.shardfence.storage.rocks.view.DeletedRanges;
 import io.shardfence.storage.rocks.view.PreservedRows;
 import io.shardfence.storage.rocks.view.RowCursor;
@@ -47,6 +48,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -138,7 +140,8 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
                 sizes.getRowCacheBytes(), ThreadLocalRandom.current().nextLong());
         overlay = new Overlay(cache);
         reader = new PointReader(database, threads, errors, deletedRanges, cache);
-        snapshotContext = new RocksSnapshot.Context(database, threads, errors, views, writer, tableFiles);
+        snapshotContext = new RocksSnapshot.Context(
+                database, threads, errors, views, writer, tableFiles, new ConcurrentLinkedQueue<>());
         threads.writer.submit(() ->
                 writer.deletePreservedRows(PreservedRows.getRangeThrough(database.rocks.getLatestSequenceNumber())));
         long highestTableNumber = database.tableNumbers.getHighestNumber();
@@ -451,8 +454,12 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
         GarbageCompactor compactor =
                 new GarbageCompactor(database, monitor, new GarbageSampler(database, threads, views), compactions);
         long renewalIntervalMs = SnapshotRenewer.INTERVAL_MULTIPLIER * intervalMs;
-        threads.renewer.repeatInBackground(
-                renewalIntervalMs, new SnapshotRenewer(snapshotContext, monitor, renewalIntervalMs)::runRound);
+        SnapshotRenewer renewer = new SnapshotRenewer(snapshotContext, monitor, renewalIntervalMs);
+        ViewCheckpoints viewCheckpoints = new ViewCheckpoints(snapshotContext, flusher, monitor, renewer, checkpoints);
+        threads.renewer.repeatInBackground(renewalIntervalMs, () -> {
+            viewCheckpoints.saveRequestedViews();
+            renewer.runRound();
+        });
         threads.checkpointer.repeat(
                 Checkpoints.INTERVAL_MULTIPLIER * intervalMs, () -> checkpoints.limitSpace(monitor.getUsage()));
         SmallFileMerger merger = new SmallFileMerger(database, compactions);

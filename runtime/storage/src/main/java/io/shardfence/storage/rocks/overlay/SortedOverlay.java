@@ -3,6 +3,7 @@ package io.shardfence.storage.rocks.overlay;
 import io.shardfence.protocol.env.KeyRange;
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +64,13 @@ public final class SortedOverlay {
     public Iterator<Write.Point> iteratePoints(KeyRange subrange, boolean reverse) {
         NavigableMap<byte[], Write.Point> subMap = points.subMap(subrange.start(), true, subrange.end(), false);
         return (reverse ? subMap.descendingMap() : subMap).values().iterator();
+    }
+
+    /** Returns the parts of {@code subrange} in which the database's rows are hidden. */
+    public List<KeyRange> listDeletedRanges(KeyRange subrange) {
+        return deletedRanges.listOverlapping(subrange).stream()
+                .map(entry -> entry.range().intersect(subrange))
+                .toList();
     }
 
     public boolean hidesKey(byte[] key) {

@@ -90,12 +90,27 @@ public final class Checkpoints {
     }
 
     /** The checkpointer thread may wait for free space, which the store cannot make until the links exist. */
-    private void linkCheckpoint(Path directory, KeyRange range) {
+    void linkCheckpoint(Path directory, KeyRange range) {
         runOrLog("create", directory, () -> {
             CheckpointBuilder builder = new CheckpointBuilder(context.database());
             context.threads()
                     .linker
                     .submit(() -> runOrLog("create", directory, () -> builder.writeCheckpoint(directory, range)));
+        });
+    }
+
+    /** Completes a checkpoint that {@link #linkCheckpoint} has begun, after {@code edit} has changed its database. {@code onEnd} always follows. */
+    void completeEditedCheckpoint(
+            Path directory, KeyRange range, ByteString label, StoreThreads.Task edit, Runnable onEnd) {
+        runAfterLinking(() -> {
+            runOrLog("edit", directory, () -> {
+                edit.run();
+                completeCheckpoint(directory, range, label);
+            });
+            if (!directories.contains(directory)) {
+                deleteCheckpoint(directory);
+            }
+            onEnd.run();
         });
     }
 

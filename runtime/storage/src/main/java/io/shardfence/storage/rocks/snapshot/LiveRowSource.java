@@ -26,10 +26,14 @@ public final class LiveRowSource implements RowSource {
         view.complete(context.writer().openView(RowCursor.excludeReservedKeys(range)));
     }
 
+    SnapshotView awaitView() {
+        return context.threads().awaitResult(view);
+    }
+
     @Override
     public byte @Nullable [] visitRows(KeyRange range, boolean reverse, ReadOptions options, RowCursor.Visitor visitor)
             throws RocksDBException {
-        SnapshotView openedView = context.threads().awaitResult(view);
+        SnapshotView openedView = awaitView();
         SnapshotView.SharedSnapshot base = openedView.acquireBase();
         try (RowCursor cursor = openedView.openCursor(context.database().rocks, options, range, reverse, base)) {
             return cursor.visitRows(visitor);
@@ -41,7 +45,7 @@ public final class LiveRowSource implements RowSource {
     @Override
     public @Nullable AbstractTableFilter createFilter(int minVersion) throws RocksDBException {
         // Once the view is open, the writer has made all earlier changes of the marks.
-        KeyRange range = context.threads().awaitResult(view).range;
+        KeyRange range = awaitView().range;
         StateDatabase database = context.database();
         long mark = database.marks.findMark(range, minVersion);
         return mark == 0 ? null : database.tableNumbers.createFilter(database.rocks, mark);
@@ -49,7 +53,7 @@ public final class LiveRowSource implements RowSource {
 
     @Override
     public @Nullable BlockScan openBlockScan(List<KeyRange> ranges, BulkScan scan) throws RocksDBException {
-        SnapshotView openedView = context.threads().awaitResult(view);
+        SnapshotView openedView = awaitView();
         if (!BlockScan.isCheaperThanIterator(context.database(), ranges)) {
             return null;
         }

@@ -1,5 +1,6 @@
 package io.shardfence.storage.rocks.snapshot;
 
+import com.google.protobuf.ByteString;
 import io.shardfence.protocol.env.BulkVisitor;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.RowCheck;
@@ -21,6 +22,8 @@ import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +40,9 @@ public final class RocksSnapshot implements StoreSnapshot {
     private final Runnable onClose;
     /** One for the owner and one for each pending call, because native code would crash on a released snapshot. */
     private final AtomicInteger referenceCount = new AtomicInteger(1);
+
+    /** Completes when the snapshot is closed and has no pending call. */
+    private final CompletableFuture<Void> release = new CompletableFuture<>();
 
     private volatile boolean closed;
 
@@ -192,6 +198,15 @@ public final class RocksSnapshot implements StoreSnapshot {
         submitExport(() -> new Export(scanTable(request, (key, value) -> {}), null), onEnd);
     }
 
+    @Override
+    public void saveCheckpoint(ByteString label) {
+        if (closed || !(source instanceof LiveRowSource live)) {
+            throw new IllegalStateException("the snapshot of " + range + " is closed, or is a checkpoint already");
+        }
+        referenceCount.incrementAndGet();
+        context.checkpointRequests().add(new ViewCheckpoints.Request(live, label, this::releaseReference, release));
+    }
+
     /** Makes this snapshot a checkpoint. */
     public RocksSnapshot addFiles(CheckpointFiles checkpointFiles) {
         files = checkpointFiles;
@@ -287,6 +302,7 @@ public final class RocksSnapshot implements StoreSnapshot {
         if (referenceCount.decrementAndGet() == 0) {
             source.close();
             onClose.run();
+            release.complete(null);
         }
     }
 
@@ -309,7 +325,8 @@ public final class RocksSnapshot implements StoreSnapshot {
             BackgroundErrors errors,
             SnapshotViews views,
             StoreWriter writer,
-            DiskTableFiles tableFiles) {}
+            DiskTableFiles tableFiles,
+            Queue<ViewCheckpoints.Request> checkpointRequests) {}
 
     @SuppressWarnings("ArrayRecordComponent")
     private record TableRequest(

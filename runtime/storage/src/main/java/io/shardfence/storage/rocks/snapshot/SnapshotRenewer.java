@@ -68,7 +68,8 @@ public final class SnapshotRenewer {
         }
     }
 
-    private Optional<Renewal> beginRenewal(SnapshotView view) {
+    /** Runs on the writer thread. Returns nothing if the view has the present state as its base, or will get no other. */
+    Optional<Renewal> beginRenewal(SnapshotView view) {
         RangeChanges changes = view.changes;
         if (changes == null
                 || view.getBase().snapshot().getSequenceNumber() == database.rocks.getLatestSequenceNumber()) {
@@ -84,7 +85,7 @@ public final class SnapshotRenewer {
         return Math.max(usage.reserveBytes() / 16, (usage.freeBytes() - usage.getMarginBytes()) / 2);
     }
 
-    private final class Renewal {
+    final class Renewal {
         private final SnapshotView view;
         private final RangeChanges changes;
         private final SharedSnapshot oldBase;

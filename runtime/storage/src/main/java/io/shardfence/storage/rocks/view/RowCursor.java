@@ -194,10 +194,11 @@ public final class RowCursor implements AutoCloseable {
         boolean visit(byte[] key, RowCursor cursor) throws RocksDBException;
     }
 
-    interface PointSource {
+    public interface PointSource extends AutoCloseable {
         /** Returns the point with the next key, or null at the end. */
         Write.@Nullable Point readNextPoint() throws RocksDBException;
 
+        @Override
         default void close() {}
     }
 }

@@ -2,6 +2,8 @@ package io.shardfence.storage.rocks.view;
 
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.storage.rocks.overlay.SortedOverlay;
+import io.shardfence.storage.rocks.overlay.Write;
+import java.util.Iterator;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
@@ -66,6 +68,15 @@ public final class SnapshotView {
                         reverse,
                         overlay,
                         rows.openSource(database, subrange, reverse, overlay.iteratePoints(subrange, reverse)));
+    }
+
+    /** Returns the rows that replace those of the base, apart from {@link SortedOverlay#listDeletedRanges}. A null value is a deletion. */
+    public RowCursor.PointSource openDifferences(RocksDB database) {
+        Iterator<Write.Point> overlayPoints = overlay.iteratePoints(range, false);
+        PreservedRows rows = preservedRows;
+        return rows == null
+                ? () -> overlayPoints.hasNext() ? overlayPoints.next() : null
+                : rows.openSource(database, range, false, overlayPoints);
     }
 
     /** Native code would crash on a released snapshot, so its users are counted. */
