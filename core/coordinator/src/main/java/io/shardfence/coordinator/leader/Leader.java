@@ -497,7 +497,7 @@ public final class Leader implements StateListener {
     @Override
     public void onChunksSplit() {
         operationRates.restart();
-        directives.markAllChanged();
+        directives.markAllSplit();
     }
 
     @Override

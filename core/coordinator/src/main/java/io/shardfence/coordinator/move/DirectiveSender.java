@@ -45,6 +45,7 @@ public final class DirectiveSender {
     private final DeferredTask flushTask;
     private final AbortConfirmations abortConfirmations;
     private final long checksumMarker;
+    private final SplitPacer splitPacer;
     private final List<Channel> channels = new ArrayList<>();
     /** The shards for whose changed lists a stop or a user waits. */
     private final ListQueue urgentShards;
@@ -79,6 +80,7 @@ public final class DirectiveSender {
         ordinaryShards = new ListQueue(context.reports());
         idleShards = new ListQueue(context.reports());
         abortConfirmations = new AbortConfirmations(context, this::markChanged);
+        splitPacer = new SplitPacer(context, this::markChanged);
         checksumMarker = context.env().random().nextLong();
         flushTask = new DeferredTask(context.env().scheduler(), this::sendChangedLists);
     }
@@ -180,6 +182,17 @@ public final class DirectiveSender {
         if (channel.sequence == 0
                 && !context.inheritedLists()
                         .checkReport(shard, context.reports().getReport(shard), !channel.copies.isEmpty())) {
+            markAtSplitPace(shard);
+        }
+    }
+
+    /** Tells all shards of a split, a few on each server at a time. */
+    public void markAllSplit() {
+        IntStream.range(0, context.state().getTopology().getShardsCount()).forEach(this::markAtSplitPace);
+    }
+
+    private void markAtSplitPace(int shard) {
+        if (!getChannel(shard).copies.isEmpty() || !splitPacer.deferList(shard)) {
             markChanged(shard);
         }
     }
@@ -257,6 +270,7 @@ public final class DirectiveSender {
     }
 
     public void onTick() {
+        splitPacer.onTick();
         lazyShards.forEach(this::markChanged);
         long firstDelayMs = Math.max(MIN_RESEND_DELAY_MS, (long) (2 * roundTripMs));
         List<Integer> dueShards = new ArrayList<>();

@@ -12,7 +12,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import net.openhft.hashing.LongHashFunction;
 import org.jspecify.annotations.Nullable;
@@ -106,10 +106,11 @@ public final class ChunkSamples {
 
     /** Divides each chunk's bytes evenly among its {@code factor} parts, until {@link ChunkMeasurement} corrects that. */
     void splitChunks(int factor) {
-        Map<Integer, ByteSample> parents = new TreeMap<>();
+        NavigableMap<Integer, ByteSample> parents = new TreeMap<>();
         Arrays.stream(samples.listChunks()).forEach(chunk -> parents.put(chunk, samples.get(chunk)));
         int maxEntryCount = getMaxEntryCount(parents.size() * factor);
-        clear(0, Integer.MAX_VALUE);
+        // The bitmap would visit each of the 32,768 blocks of an unbounded range.
+        clear(0, parents.isEmpty() ? 0 : parents.lastKey() + 1);
         largestChunks = new LargestChunks(samples);
         parents.forEach((chunk, parent) -> {
             for (int index = 0; index < factor; index++) {
