@@ -1,7 +1,6 @@
 package io.shardfence.shard.state;
 
-import com.google.protobuf.ByteString;
-import io.shardfence.protocol.Positions;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Estimates the bytes of the distinct keys that have changed in a copy from one change on. A catch-up sends each key once, however often
@@ -9,6 +8,7 @@ import io.shardfence.protocol.Positions;
  */
 final class ChangeSample {
     private static final int MAX_ENTRY_COUNT = 32;
+    private static final byte[] NO_VALUE = {};
 
     private final long firstIndex;
     private final ByteSample rows = new ByteSample();
@@ -17,8 +17,10 @@ final class ChangeSample {
         this.firstIndex = firstIndex;
     }
 
-    void addChange(ByteString key, int rowBytes) {
-        rows.setRowSize(Positions.hashWholeKey(key), rowBytes, MAX_ENTRY_COUNT);
+    /** {@code storeKey} is laid out as a row's. {@code value} is null for a delete, which still sends its key. */
+    void addChange(byte[] storeKey, byte @Nullable [] value) {
+        ChunkSamples.updateSample(
+                rows, storeKey, StoreKeys.getKeyLength(storeKey), value == null ? NO_VALUE : value, MAX_ENTRY_COUNT);
     }
 
     /** Estimates an upper bound for the changes from {@code index} on. Each that precedes the sample counts {@code meanChangeBytes}. */

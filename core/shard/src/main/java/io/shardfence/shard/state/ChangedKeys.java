@@ -64,7 +64,7 @@ final class ChangedKeys {
         if (copy.changeSample == null) {
             copy.changeSample = new ChangeSample(changeIndex);
         }
-        copy.changeSample.addChange(row.key(), rowBytes);
+        copy.changeSample.addChange(storeKey, value);
         if (copy.recentChanges != null) {
             copy.recentChanges.addChange(change);
         }

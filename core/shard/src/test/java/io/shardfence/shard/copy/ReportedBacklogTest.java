@@ -2,6 +2,8 @@ package io.shardfence.shard.copy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.wire.CopyReply;
 import io.shardfence.protocol.wire.CopyReport;
 import io.shardfence.protocol.wire.CopyRequest;
@@ -11,6 +13,8 @@ import io.shardfence.shard.context.Proposals;
 import io.shardfence.shard.node.ScriptedReplica;
 import io.shardfence.shard.node.ScriptedServer;
 import io.shardfence.shard.state.ScriptedShard;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A scanned copy of 1,000 rows is paused, as by a hold. */
@@ -21,11 +25,18 @@ class ReportedBacklogTest {
     private final ScriptedServer server = new ScriptedServer();
     private final ScriptedShard donor = new ScriptedShard(0, server.scheduler);
     private final CopySender sender;
-    private long sequence = ROW_COUNT;
+    /** As in a large map, the keys of the copy have nearly the same position. */
+    private final List<String> keys = Stream.iterate(0, index -> index + 1)
+            .map(index -> "key" + index)
+            .filter(key -> Positions.hashKey(ByteString.copyFromUtf8(key)) >>> (Long.SIZE - 6) == 8)
+            .limit(ROW_COUNT)
+            .toList();
+
+    private long sequence;
 
     ReportedBacklogTest() {
-        donor.writeRows(ROW_COUNT, VALUE);
-        donor.applyDirective(ScriptedShard.createCopy(1, 0, 1, 1, MovePhase.MOVE_PHASE_COPY));
+        rewriteRows(ROW_COUNT, 1);
+        applyMove(1);
         ScriptedReplica replica = new ScriptedReplica();
         ExportDelegator delegator =
                 new ExportDelegator(server.context, replica, new Proposals(replica), () -> 1, range -> {});
@@ -40,7 +51,7 @@ class ReportedBacklogTest {
                     .setCursor(request.getBatch().getTo())
                     .build());
         }
-        donor.applyDirective(ScriptedShard.createCopy(1, 0, 1, 0, MovePhase.MOVE_PHASE_COPY));
+        applyMove(0);
     }
 
     @Test
@@ -57,9 +68,13 @@ class ReportedBacklogTest {
         assertThat(getRemainingShare()).isBetween(0.3, 0.7);
     }
 
+    private void applyMove(long moveId) {
+        donor.applyDirective(ScriptedShard.createCopy(1, 0, 1, moveId, MovePhase.MOVE_PHASE_COPY));
+    }
+
     private void rewriteRows(int keyCount, int roundCount) {
         for (int index = 0; index < keyCount * roundCount; index++) {
-            donor.writeRow(ScriptedShard.createWrite(sequence++, "key" + index % keyCount, VALUE));
+            donor.writeRow(ScriptedShard.createWrite(sequence++, keys.get(index % keyCount), VALUE));
         }
     }
 
