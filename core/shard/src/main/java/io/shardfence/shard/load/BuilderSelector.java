@@ -43,9 +43,16 @@ final class BuilderSelector {
         if (nodes.length == 0) {
             nodes = streamServers().filter(isAllowed).toArray();
         }
-        return nodes.length == 0
-                ? 0
-                : nodes[Math.floorMod(selectionCount++ + server.env().nodeId(), nodes.length)];
+        return nodes.length == 0 ? 0 : selectInTurn(nodes, server.env().nodeId(), selectionCount++);
+    }
+
+    /** The leader has the first turn. A small shard has only one file, and the leaders are spread evenly over the servers. */
+    static int selectInTurn(int[] nodes, int leader, int turn) {
+        int firstIndex = IntStream.range(0, nodes.length)
+                .filter(index -> nodes[index] == leader)
+                .findFirst()
+                .orElse(leader);
+        return nodes[Math.floorMod(firstIndex + turn, nodes.length)];
     }
 
     void recordFailure(int node) {

@@ -375,6 +375,7 @@ public final class ServerNode implements Endpoint {
         heartbeats.recordCoordinatorHeartbeat(heartbeat.getFromLeader());
         if (heartbeat.getFromLeader()) {
             recoveryResponder.onLeaderHeartbeat(coordinator);
+            jobWorker.recordLeader(coordinator);
             if (heartbeat.getAcknowledgement()
                     && unsavedTopologyCount == 0
                     && heartbeat.getTopologyVersion() <= getTopology().getVersion()) {
