@@ -146,7 +146,8 @@ public final class DrainDriver extends JobDriver {
         int moveLength = opener.getMaxChunksPerMove(context.reports().getSizeBound(shard, start));
         long minLength = minRunLoad / chunkLoad;
         minLength = minLength > moveLength ? minLength - minLength % moveLength : Math.max(1, minLength);
-        long length = Math.min(MAX_MOVES_PER_RUN * moveLength, Math.max(minLength, (targetLoad - load) / chunkLoad));
+        long length =
+                Math.min((long) MAX_MOVES_PER_RUN * moveLength, Math.max(minLength, (targetLoad - load) / chunkLoad));
         cursor = Math.min(context.state().placementRules.findNextBoundary(start), start + (int) length);
         if (recipient >= 0) {
             runs.addFirst(new Run(recipient, start, cursor, Math.max(load, targetLoad) + minRunLoad + chunkLoad));
