@@ -32,6 +32,7 @@ import io.shardfence.server.node.Listener;
 import io.shardfence.server.node.ListenerSecurity;
 import io.shardfence.server.node.NodeContext;
 import io.shardfence.server.resp.RespServer;
+import io.shardfence.server.warmup.CatchUpDelay;
 import io.shardfence.server.warmup.HandshakeWarmUp;
 import io.shardfence.server.warmup.ServerWarmUp;
 import io.shardfence.shard.node.ServerNode;
@@ -192,6 +193,7 @@ public final class NodeProcess {
         runtime.listenForPeers(node.listenHost(), node.peerPort());
         List<Listener> listeners = new ArrayList<>();
         if (node.role() == NodeEntry.Role.SERVER) {
+            waitForCatchUp(context);
             listeners.add(startRespServer(context));
         }
         // Last, because an answer on the HTTP port tells scripts that all ports are open.
@@ -211,6 +213,17 @@ public final class NodeProcess {
             coordinatorWarmUp.run();
         }
         return new CompletableFuture<>();
+    }
+
+    private void waitForCatchUp(NodeContext context) {
+        EventLoopRuntime runtime = context.runtime();
+        ServerNode server = Objects.requireNonNull(context.serverNode());
+        if (runtime.callOnEventLoop(() -> CatchUpDelay.isNeeded(server.getTopology(), node.id()))) {
+            // It may already lead shards, which a SIGTERM must hand over.
+            shutdownAction = () -> shutDown(context, List.of());
+            LOG.info("{} opens its RESP and HTTP ports once it is catching up without long pauses", node.name());
+            CatchUpDelay.startDelay(runtime.getEventLoop()).join();
+        }
     }
 
     private NodeContext startLogic(
