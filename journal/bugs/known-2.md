@@ -19,7 +19,7 @@ The same delay arises without a stall, when a connection does not read because i
 **Cost.** After such a delay, the conflicting writes of a stream between 0.6 and about 8 MB/s fail as `UNAVAILABLE` until it has delivered 8 MiB and the receive buffer: by calculation 2 to 20 s. After a failover or a move every write counts as conflicting.
 Before, a stream with a byte to withhold had no errors. On loopback, the proof for a client that waits for its replies takes 115 ms instead of 10 ms, in the second after a stall.
 
-The last option's rejection costs most. By calculation, the conflicting writes of a deep pipeline on a router that uses a quarter of its memory fail, one window per timeout, until it pauses or the memory is free, which can take minutes. A test then showed that it needs no failover ([merged-1](merged-1.md)).
+The last option's rejection costs most. By calculation, the conflicting writes of a deep pipeline on a router that uses a quarter of its memory fail, one window per timeout, until it pauses or the memory is free, which can take minutes. A test then showed that it needs no failover, and [merged-1](merged-1.md) has the fix.
 Two models kept the exemption for that reason. It was removed because an error can be retried, and a lost write cannot. `DelayedCloseTest.backlogThatTheRouterHasNoMemoryToReadIsNotConfirmed` failed with it.
 
 **Tests.** `DelayedCloseTest`. Two tests of `CloseDetectorTest` relied on the proof that lost writes. `streamThatNeededAProofBeforeALagLosesNoWrite` now requires that no such write runs, and keeps its old assertion as an expected failure of marker-2.

@@ -31,6 +31,8 @@ sweep compares one field.
 
 ## Routing
 
+The fetches of this section were later replaced by [deltas of the whole map](route-refresh.md).
+
 A route page starts as the map of version 0 and is corrected by hints, so a lookup never waits for a coordinator.
 Pages are fetched only after a miss, and misses that a hint corrects refetch at most one page per 500 ms. (Reasoning:
 at 5,000 moves/s every page is always stale, and refetching each once a second from 16 routers would be 7,000

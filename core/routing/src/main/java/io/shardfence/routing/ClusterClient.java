@@ -59,7 +59,7 @@ public final class ClusterClient implements Endpoint {
     private final RollbackCheck rollbackCheck;
     private final Caller defaultCaller = new Caller();
     private final ShardQueries queries;
-    private final KeyScans keyScans;
+    private final ParallelScans scans;
     private final ScanCursors scanCursors;
     private final SharedStatusReads statusReads;
     private final SnapshotSlots snapshotSlots;
@@ -87,7 +87,7 @@ public final class ClusterClient implements Endpoint {
         paths = new ServerPaths(env);
         operations = new DataOperations(env.withNetwork(paths), routes, leaders, health, restoreToken);
         queries = new ShardQueries(env.withNetwork(paths), routes, leaders, health, restoreToken);
-        keyScans = new KeyScans(routes, queries);
+        scans = new ParallelScans(routes, queries);
         scanCursors = new ScanCursors(env, topology, queries);
         rollbackCheck = new RollbackCheck(env, admin, topology, routes, operations::onRollback);
     }
@@ -320,7 +320,7 @@ public final class ClusterClient implements Endpoint {
     }
 
     public void scanKeys(ScanKeys scan, long timeoutMs, Consumer<QueryResult> callback) {
-        keyScans.readPage(scan, timeoutMs, callback);
+        scans.readPage(scan, timeoutMs, callback);
     }
 
     /** The reply has the estimate as its {@code row_count}. */

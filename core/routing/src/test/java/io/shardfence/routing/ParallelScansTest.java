@@ -29,7 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two shards own every second chunk each. A round answers all pending queries, in a seeded order. */
-class KeyScansTest {
+class ParallelScansTest {
     private static final int CHUNK_COUNT = 4_096;
     private static final ChunkSpace SPACE = new ChunkSpace(CHUNK_COUNT);
 
@@ -53,7 +53,7 @@ class KeyScansTest {
         assertThat(scanAll(1_000).isOk()).isTrue();
 
         assertThat(scannedKeys).isEqualTo(listKeys(rows));
-        assertThat(roundCount).isLessThan(CHUNK_COUNT / KeyScans.MAX_PART_COUNT + 10);
+        assertThat(roundCount).isLessThan(CHUNK_COUNT / ParallelScans.MAX_PART_COUNT + 10);
         assertThat(queryCount).isLessThan(CHUNK_COUNT * 11 / 10);
     }
 

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The routes only suggest where each part begins. A part counts only if the one before it ends exactly there, so the page has no gap
  * and no overlap, and each of its positions is read linearizably during the call. See journal/decisions/route-refresh.md.
  */
-final class KeyScans {
+final class ParallelScans {
     static final int MAX_PART_COUNT = 64;
 
     /** Each part may return this many keys more than twice those expected, so that chance rarely cuts one short. */
@@ -37,7 +37,7 @@ final class KeyScans {
     /** In the latest page. Hashing spreads the keys evenly, so it predicts the next one. At first a page has one part. */
     private double keysPerPosition = Double.POSITIVE_INFINITY;
 
-    KeyScans(RouteTable routes, ShardQueries queries) {
+    ParallelScans(RouteTable routes, ShardQueries queries) {
         this.routes = routes;
         this.queries = queries;
     }
