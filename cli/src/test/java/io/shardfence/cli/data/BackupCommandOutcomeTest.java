@@ -17,7 +17,6 @@ import io.shardfence.backup.repository.RestorePin;
 import io.shardfence.cli.fixture.CliResult;
 import io.shardfence.cli.fixture.TestCluster;
 import io.shardfence.cli.job.JobWatcher;
-import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.wire.BackupManifest;
 import io.shardfence.protocol.wire.JobState;
 import io.shardfence.protocol.wire.RepositoryAccess;
@@ -148,11 +147,9 @@ class BackupCommandOutcomeTest {
         CliResult backup = takeBackup(Map.of());
 
         boolean isIncremental = isIncremental(backup);
-        KnownBugs.expectFailure(
-                "field-15",
-                () -> assertThat(isIncremental || backup.err().contains("full backup, because"))
-                        .as(backup.out() + backup.err())
-                        .isTrue());
+        assertThat(isIncremental || backup.err().contains("full backup, because"))
+                .as(backup.out() + backup.err())
+                .isTrue();
     }
 
     private CliResult takeBackup(Map<String, String> addedRows) {

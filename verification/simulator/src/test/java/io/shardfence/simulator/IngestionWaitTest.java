@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.checker.OperationType;
 import io.shardfence.fakes.Commands;
-import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.env.IngestionCapacity;
 import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.JobState;
@@ -38,8 +37,7 @@ class IngestionWaitTest {
         server.getDisk().setIngestionCapacity(IngestionCapacity.UNLIMITED);
         simulation.getScheduler().runFor(60_000);
         assertThat(simulation.readJob("job").getState()).isEqualTo(JobState.JOB_STATE_COMMITTED);
-        KnownBugs.expectFailure(
-                "jobs-11",
-                () -> assertThat(job.getWaitingFor()).contains(server.getInfo().getName()));
+        assertThat(job.getWaitingFor())
+                .contains("a compaction on " + server.getInfo().getName());
     }
 }

@@ -1,7 +1,9 @@
 package io.shardfence.coordinator.move;
 
 import io.shardfence.coordinator.context.LeaderContext;
+import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.CopyWaitReason;
+import io.shardfence.protocol.wire.ServerHeartbeat;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Optional;
@@ -63,6 +65,26 @@ public final class WaitReasons {
             }
         }
         return Optional.empty();
+    }
+
+    /** Names a server that takes no file of {@code copies} for now. One such replica stops the copies to its shard. */
+    public static Optional<String> explainCompaction(LeaderContext context, Collection<TrackedCopy> copies) {
+        return copies.stream()
+                .filter(tracked -> tracked.stage == MoveStage.COPYING)
+                .map(tracked -> tracked.copy.getRecipient())
+                .distinct()
+                .flatMap(shard -> Topologies.listReplicas(context.state().getTopology(), shard).stream()
+                        .filter(server -> awaitsCompaction(context, server, shard))
+                        .map(server -> "a compaction on " + context.liveness().getNodeName(server)
+                                + ", which has a replica of shard " + shard))
+                .findFirst();
+    }
+
+    private static boolean awaitsCompaction(LeaderContext context, int server, int shard) {
+        ServerHeartbeat heartbeat = context.liveness().findLatestHeartbeat(server);
+        return heartbeat != null
+                && context.liveness().isAlive(server)
+                && heartbeat.getShardsAwaitingCompactionList().contains(shard);
     }
 
     static String explainAbsentMember(int shard) {

@@ -78,7 +78,8 @@ public record BalancerQueries(
         if (opener.getSlotCount("") > 0) {
             return WaitReasons.explainMoves(copies)
                     .or(() -> TransferLimits.explainLimit(
-                            context, copies, context.state().getSettings().getLatencyBudgetUs()));
+                            context, copies, context.state().getSettings().getLatencyBudgetUs()))
+                    .or(() -> WaitReasons.explainCompaction(context, copies));
         }
         if (!balancer.isWindowOpen()) {
             return Optional.of("the next daily window");

@@ -63,6 +63,7 @@ public record JobQueries(
                             driver.copies,
                             active.findLatencyBudgetUs()
                                     .orElse(context.state().getSettings().getLatencyBudgetUs())))
+                    .or(() -> WaitReasons.explainCompaction(context, driver.copies))
                     .or(() -> explainIdleJob(active, driver))
                     .ifPresent(described::setWaitingFor);
         }

@@ -394,7 +394,8 @@ public record StatusQueries(
         long budgetUs =
                 job == null ? defaultBudgetUs : job.findLatencyBudgetUs().orElse(defaultBudgetUs);
         return WaitReasons.explainShards(context, List.of(tracked.copy.getDonor(), tracked.copy.getRecipient()))
-                .or(() -> TransferLimits.explainLimit(context, List.of(tracked), budgetUs));
+                .or(() -> TransferLimits.explainLimit(context, List.of(tracked), budgetUs))
+                .or(() -> WaitReasons.explainCompaction(context, List.of(tracked)));
     }
 
     private static String describePhase(TrackedCopy tracked) {

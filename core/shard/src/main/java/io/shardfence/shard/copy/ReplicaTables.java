@@ -40,6 +40,7 @@ public final class ReplicaTables {
     private final ShardState state;
     private final Replica replica;
     private final Long2ObjectLinkedOpenHashMap<Table> tables = new Long2ObjectLinkedOpenHashMap<>();
+    private long compactionWaitEndMs = Long.MIN_VALUE;
 
     public ReplicaTables(ServerContext server, ShardState state, Replica replica) {
         this.server = server;
@@ -51,9 +52,16 @@ public final class ReplicaTables {
     /** Returns the state for the leader. A held file counts as pending until the store can take it, so that its entry is not logged yet. */
     TableState getReportedState(long tableId) {
         TableState tableState = getState(tableId);
-        return tableState == TableState.TABLE_STATE_HELD && !canIngest(tableId)
-                ? TableState.TABLE_STATE_PENDING
-                : tableState;
+        if (tableState != TableState.TABLE_STATE_HELD || canIngest(tableId)) {
+            return tableState;
+        }
+        compactionWaitEndMs = server.getNowMs() + ABANDONMENT_TIMEOUT_MS;
+        return TableState.TABLE_STATE_PENDING;
+    }
+
+    /** Returns whether the store has just declined a file that the leader still asks for. */
+    public boolean awaitsCompaction() {
+        return server.getNowMs() < compactionWaitEndMs;
     }
 
     private boolean canIngest(long tableId) {

@@ -518,7 +518,7 @@ final class ShardReplica implements StateMachine {
     }
 
     ShardView getView() {
-        return new ShardView(state.getShard(), replica.isLeader(), appliedIndex, state);
+        return new ShardView(state.getShard(), replica.isLeader(), appliedIndex, state, tables.awaitsCompaction());
     }
 
     private boolean applyWrites(DataRequest writes, Proposals.Listener listener) {

@@ -3,6 +3,7 @@ package io.shardfence.shard.state;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.env.KeyRange;
+import io.shardfence.protocol.env.VersionRange;
 import io.shardfence.protocol.wire.ChunkRange;
 import io.shardfence.protocol.wire.RowVersioning;
 import io.shardfence.protocol.wire.StoredDeleteRecords;
@@ -22,7 +23,7 @@ final class DeleteRecords {
     /** The records of this many row versions stay even if the coordinator knows of no backup that needs them. */
     static final int MIN_VERSION_COUNT = 16;
 
-    /** Bounds the work of a delete and of a move. It is 42 hours of backups at intervals of five minutes. */
+    /** Of the versions that have records. It bounds the work of a delete and of a move, and is 42 hours of backups at intervals of five minutes. */
     static final int MAX_VERSION_COUNT = 512;
     /** The records may take one part in this many of the rows' bytes. */
     private static final int ROW_BYTES_PER_RECORD_BYTE = 16;
@@ -127,8 +128,14 @@ final class DeleteRecords {
     void dropUnneededVersions(RowVersioning versioning) {
         int nextVersion = versioning.getVersion() + 1;
         int baseVersion = versioning.getMinBaseVersion() == 0 ? nextVersion : versioning.getMinBaseVersion();
-        dropVersionsBelow(
-                Math.max(nextVersion - MAX_VERSION_COUNT, Math.min(baseVersion, nextVersion - MIN_VERSION_COUNT)));
+        dropVersionsBelow(Math.min(baseVersion, nextVersion - MIN_VERSION_COUNT));
+        if (state.getClusterVersion() < VersionRange.VERSION_9) {
+            dropVersionsBelow(nextVersion - MAX_VERSION_COUNT);
+            return;
+        }
+        while (versions.size() > MAX_VERSION_COUNT) {
+            dropVersionsBelow(versions.firstKey() + 1);
+        }
     }
 
     void dropVersionsBelow(int version) {

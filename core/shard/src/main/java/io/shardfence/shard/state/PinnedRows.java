@@ -15,6 +15,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A shard's rows and delete records as of its creation. Callbacks never run after {@link #close}. */
@@ -68,6 +69,7 @@ public final class PinnedRows implements AutoCloseable {
                         .toList())
                 .setMinDeleteVersion(state.deleteRecords.getMinVersion())
                 .setMaxDeleteVersion(state.deleteRecords.getMaxVersion())
+                .addAllDeleteVersions(state.deleteRecords.listVersions())
                 .build();
     }
 
@@ -94,10 +96,17 @@ public final class PinnedRows implements AutoCloseable {
         return layout.getMinDeleteVersion() <= rowVersion && rowVersion <= format.getVersion();
     }
 
-    /** Includes the versions that have no record here, because another replica may have one. Requires {@link #hasChangesFrom}. */
+    /**
+     * Includes the recent versions that have no record here, because another replica may have one. Each costs a confirmed page, so of the
+     * older ones it has only those with records. Requires {@link #hasChangesFrom}.
+     */
     public List<Integer> listDeleteVersions(int minVersion) {
-        return IntStream.rangeClosed(minVersion, layout.getMaxDeleteVersion())
-                .boxed()
+        int firstRecentVersion = Math.max(minVersion, format.getVersion() + 1 - DeleteRecords.MAX_VERSION_COUNT);
+        return Stream.concat(
+                        layout.getDeleteVersionsList().stream()
+                                .filter(version -> minVersion <= version && version < firstRecentVersion),
+                        IntStream.rangeClosed(firstRecentVersion, layout.getMaxDeleteVersion())
+                                .boxed())
                 .toList();
     }
 

@@ -44,6 +44,7 @@ public final class ScriptedShard {
     public ShardState state;
     public int rowVersion;
     int minBaseVersion;
+    int clusterVersion;
     /** 0 applies the entries as those of data directory 5, which have none. */
     public long leadershipId;
 
@@ -110,6 +111,7 @@ public final class ScriptedShard {
                 .setTerm(term)
                 .setSequence(directiveSequence)
                 .setChunkCount(chunkCount)
+                .setClusterVersion(clusterVersion)
                 .setRowVersioning(RowVersioning.newBuilder()
                         .setVersion(rowVersion)
                         .setMinBaseVersion(minBaseVersion)

@@ -42,6 +42,8 @@ public final class BackupSteps {
     /** Only reached if merges keep failing. */
     private static final int MAX_LAYER_COUNT = 256;
 
+    private static final int MAX_LISTED_SHARD_COUNT = 20;
+
     private final Repository repository;
     private final Catalog catalog;
     private final Consumer<String> notices;
@@ -163,6 +165,7 @@ public final class BackupSteps {
             notices.accept("warning: backup " + id + " begins a new history, because this cluster may lack rows of the"
                     + " earlier backups; `backup prune` keeps the newest of those too");
         }
+        reportFullParts(state, parts);
         // Release 0.7.0 would pass the chunks on to an increment without updating them.
         advancePending(
                 state,
@@ -173,6 +176,22 @@ public final class BackupSteps {
                                                 .clearUnconfirmedChunks()
                                                 .build())
                         .build());
+    }
+
+    /** Only a shard knows whether it still has the record of every delete since the base. */
+    private void reportFullParts(BackupState state, List<PartSummary> parts) {
+        List<String> shards = IntStream.range(0, parts.size())
+                .filter(shard -> !parts.get(shard).getIncremental()
+                        && parts.get(shard).getChunksCount() > 0
+                        && !state.getFullShardsList().contains(shard))
+                .mapToObj(String::valueOf)
+                .toList();
+        if (state.getBaseRowVersion() > 0 && !shards.isEmpty()) {
+            notices.accept(shards.size() + " of " + parts.size()
+                    + " shards took a full backup, because they no longer record all deletes since the previous one: "
+                    + String.join(", ", shards.subList(0, Math.min(shards.size(), MAX_LISTED_SHARD_COUNT)))
+                    + (shards.size() > MAX_LISTED_SHARD_COUNT ? ", ..." : ""));
+        }
     }
 
     /** A server of release 0.7.0 reads only the first record, so below version 9 that one is replaced too. */
