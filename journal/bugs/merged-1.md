@@ -21,7 +21,7 @@ Their writes then failed one window every 1.8 s. The estimate that this needs a 
 **Fix.** What counts as a proof is unchanged. `CloseSearch` decides who gets the memory to obtain one:
 
 1. A search begins only while half of the budget is free and no other has had input for 20 ms. It may then use another quarter. Finding the socket empty needs no memory, and so no turn.
-2. A connection that waits runs one operation at a time. If no search gets memory for 3.6 s, its unproved writes fail at once, which frees their input.
+2. A connection that waits runs one operation at a time. If no search gets or frees memory for 3.6 s, its unproved writes fail at once, which frees their input.
 3. The input buffer no longer counts against a connection's share when it parses. A pipeline that had been read to its end could otherwise run only one write at a time.
 4. For 10 s after a search has waited 0.9 s, the connections that may have to wait too run 16 operations at once, because those time out with the wait.
 
@@ -34,6 +34,13 @@ These are single runs of 45 s with the same clients, at a load of 85 to 130 on 3
 | 1 to 3 | 805,070; 11,352, and 467,297; 30,139 | |
 | 1 to 4 | 777,923; 8,825, and 918,940; 4,692 | 908,624; 6,126 |
 
+On a slower machine that still failed the script. Freeing memory did not yet count as progress, so waits timed out while earlier pipelines were running, and a connection that was reading started a whole window. These pairs ran side by side at a load of 165 to 200:
+
+| | OK; errors | 0.7.0 |
+|---|---|---|
+| Before those two corrections | 242,947; 24,441, and 260,753; 11,058 | 281,812; 3,111, and 293,633; 4,175 |
+| With them | 253,677; 2,562, and 168,068; 2,593 | 328,478; 3,521, and 214,163; 1,966 |
+
 | Option | Why not |
 |---|---|
 | Accept output as a proof again | A half-closed client's write could undo a later one. |
@@ -42,7 +49,7 @@ These are single runs of 45 s with the same clients, at a load of 85 to 130 on 3
 | One connection at a time until its proof has ended | On loopback the socket must stay quiet for 115 ms, so 32 would take longer than a write's timeout. |
 | Start an unproved write again with a new timeout | The 1.8 s protect a client that times out without closing. |
 
-**Cost.** Input that was read ahead can fill three quarters of the budget instead of one. About 1% of the writes of this load still fail as `UNAVAILABLE`, as in 0.7.0, most of them before the fourth rule begins.
+**Cost.** Input that was read ahead can fill three quarters of the budget instead of one. 1 to 1.5% of the writes of this load still fail as `UNAVAILABLE`, against about 1% in 0.7.0, most of them before the fourth rule begins. In the last two pairs the throughput was 78% of that of 0.7.0.
 
 **Tests.** `DelayedCloseTest.livePipelineIsConfirmedWhileMemoryIsShort`, which was expected to fail; `CloseSearchTest`; `AbandonedWriteTest.writeWhoseProofIsUnavailableFailsBeforeItsTimeout`.
 `backlogThatTheRouterHasNoMemoryToReadIsNotConfirmed` and `connectionThatCanNeitherReadNorReplyConfirmsNothing` need a connection that cannot read. They now fill three quarters of the budget instead of one, with the same assertions.

@@ -64,7 +64,7 @@ Holding the commands instead would only move the timeout into the client. The de
 ## Commits, failovers and cuts
 
 With 9 servers, 180 shards, 1.8 million chunks and 6,000 RESP operations a second, no operation failed before or after these changes: not in a rebalance with a step-down every 3 s, a reshard of 25% or a backup.
-The slowest took under 1 s. At full size a write waited for up to 2.2 s at a reshard's commit, and a backup may pause writes for 1.5 s. No route can shorten those waits, and the router's [1.8 s](abandoned-writes.md) stay.
+The slowest took 1.0 s. At full size a write waited for up to 2.2 s at a reshard's commit, and a backup may pause writes for 1.5 s. No route can shorten those waits, and the router's [1.8 s](abandoned-writes.md) stay.
 
 ## `SCAN`
 
@@ -76,5 +76,6 @@ In `ParallelScansTest`, 4,096 runs with 10,000 keys take fewer than 74 round tri
 | Before, s | After, s |
 |---|---|
 | 15.4 and 15.5 | 6.9 and 6.3 |
+| 29.4 and 15.5 | 5.3 and 5.5 |
 
 A call returns at most 1,000 keys and waits for the slowest of its shards, which bounds the gain where runs hold many keys.

@@ -16,7 +16,7 @@ final class CloseSearch {
     /** A search that has had no input for this long has probably reached the end of its pipeline. */
     static final long QUIET_MS = 20;
 
-    /** Time for the input of an earlier search to run, which frees its memory. */
+    /** Outlasts the timeout of an operation that keeps an earlier search from freeing its memory. */
     static final long MAX_WAIT_MS = 2 * Keyspace.TIMEOUT_MS;
 
     /** The writes that are running when a connection begins to wait will probably fail. This limits them while searches wait long. */
@@ -41,6 +41,9 @@ final class CloseSearch {
     /** What the searches of all threads of a router share. */
     static final class Schedule {
         private final AtomicLong nextStartNs = new AtomicLong(Long.MIN_VALUE);
+        /** When a connection last worked on input that its search had read, which will free that memory. */
+        private volatile long lastDrainNs = Long.MIN_VALUE;
+
         private volatile long congestionEndNs = Long.MIN_VALUE;
     }
 
@@ -68,7 +71,8 @@ final class CloseSearch {
         if (state == State.WAITING) {
             return 1;
         }
-        boolean mayHaveToWait = mayHideDelayedClose && !holdsSearchedInput && state != State.TIMED_OUT;
+        boolean mayHaveToWait =
+                state == State.READING || (state == State.UNNEEDED && mayHideDelayedClose && !holdsSearchedInput);
         return mayHaveToWait && ticker.nanoTime() < schedule.congestionEndNs
                 ? CONGESTED_OPERATION_COUNT
                 : Integer.MAX_VALUE;
@@ -85,6 +89,9 @@ final class CloseSearch {
         long quarterBytes = budget.getLimitBytes() / 4;
         if (!isNeeded) {
             state = State.UNNEEDED;
+            if (holdsSearchedInput) {
+                schedule.lastDrainNs = ticker.nanoTime();
+            }
         } else if ((hasBegun || isProbing)
                 && inputBytes < Math.min(2L * ReadAhead.MAX_BACKLOG_BYTES, quarterBytes)
                 && budget.getUsedBytes() < 3 * quarterBytes
@@ -116,9 +123,11 @@ final class CloseSearch {
                 && schedule.nextStartNs.compareAndSet(startNs, getQuietEndNs());
     }
 
-    /** While other searches still get memory, this one will too, unless it has already had all that it can get. */
+    /** While other searches get memory or free it, this one will get some, unless it has already had all that it can get. */
     private long getLastProgressNs() {
-        return hasBegun ? waitStartNs : Math.max(waitStartNs, schedule.nextStartNs.get());
+        return hasBegun
+                ? waitStartNs
+                : Math.max(waitStartNs, Math.max(schedule.nextStartNs.get(), schedule.lastDrainNs));
     }
 
     private long getQuietEndNs() {

@@ -87,6 +87,22 @@ class CloseSearchTest {
     }
 
     @Test
+    void waitDoesNotTimeOutWhileAnEarlierSearchRunsItsInput() {
+        CloseSearch proved = createSearch();
+        proved.updateState(true, 1 << 20);
+        otherAccount.addBytes(2L * QUARTER_BYTES);
+        CloseSearch waiting = createSearch();
+
+        for (int step = 0; step < 10; step++) {
+            proved.updateState(false, 1 << 20);
+            ticker.advanceMillis(CloseSearch.MAX_WAIT_MS / 2);
+            waiting.updateState(true, 0);
+        }
+
+        assertThat(waiting.getState()).isEqualTo(State.WAITING);
+    }
+
+    @Test
     void longWaitLimitsOnlyTheConnectionsThatMayHaveToWaitToo() {
         CloseSearch proved = createSearch();
         proved.updateState(true, 1 << 20);
