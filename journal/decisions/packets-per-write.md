@@ -28,7 +28,7 @@ a write every 17 ms and seldom an idle tick, and among 12 servers every witness 
 
 ## Not tried
 
-- An idle server's packets are heartbeats, ten a second to each of its 19 peers. The two directions use separate connections, so each heartbeat draws a bare acknowledgement. One connection for both would halve them.
+- An idle server's packets are heartbeats, ten a second to each of its 19 peers. The two directions use separate connections, so each heartbeat draws a bare acknowledgement. One connection for both would halve them. That was [done later](write-path-0.8.md#one-connection-for-both-directions), and saved less.
 - When half of a server's links are slow, its heartbeats become probes, which triples them on a machine that is already busy.
 
 ## On 400 servers
