@@ -1,5 +1,8 @@
 package io.shardfence.simulator;
 
+import io.shardfence.shard.state.ShardState;
+import java.util.Comparator;
+import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.fakes.Commands;
@@ -188,11 +191,14 @@ class TakeoverTest {
         return cluster.findCoordinatorLeader().orElseThrow();
     }
 
+    /** Returns that of the most advanced replica, because the shard may be changing its leader. */
     private Directive getFence(int shard) {
-        return cluster.findShardLeader(shard)
-                .orElseThrow()
-                .findShardState(shard)
-                .getFence();
+        return script.listServers().stream()
+                .map(server -> server.findShardState(shard))
+                .filter(Objects::nonNull)
+                .map(ShardState::getFence)
+                .max(Comparator.comparingLong(Directive::getTerm).thenComparingLong(Directive::getSequence))
+                .orElseThrow();
     }
 
     private List<Integer> getWitnessShards() {
