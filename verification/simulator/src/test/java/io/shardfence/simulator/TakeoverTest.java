@@ -1,8 +1,5 @@
 package io.shardfence.simulator;
 
-import io.shardfence.shard.state.ShardState;
-import java.util.Comparator;
-import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.fakes.Commands;
@@ -11,12 +8,15 @@ import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.Directive;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.StartCommand;
+import io.shardfence.shard.state.ShardState;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.RuleSet;
 import io.shardfence.simulator.cluster.SimulatedCluster;
 import io.shardfence.simulator.cluster.SimulatedNode;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
