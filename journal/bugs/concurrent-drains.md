@@ -18,6 +18,15 @@ In the simulator, with 400 servers, 4,000 shards of 450 chunks, syncs of 3 to 8 
 
 Nearly all of that gain is from the runs. A simulated server spends no time on computation, so one donor makes 1,100 moves a second there, against 100 on the machines. The shared slots remove that limit, which the simulator cannot show.
 
+On real processes, six servers had 600 shards of 450 chunks, 100,000 rows of 1 kB and 900 writes a second through RESP. The 64 drains were begun under a hold. The runs alternated on 8 reserved cores with a shared disk, and the old build's were ended after 16 s. No write failed, and afterwards every row was present with its length.
+
+| | Chunks a second | Write p99 during the drains, ms |
+|---|---|---|
+| Before | 829, 839, 854 | 137, 138, 133 |
+| After | 3,899, 3,395, 3,016 | 188, 269, 189 |
+
+The last two runs of the new build also had the other changes of that day.
+
 **Tests.** `ConcurrentDrainsTest`. Three of its four tests fail without the fix. The fourth guards against drains that overfill one empty shard, which only shared slots allow.
 
-**Cost.** The first of several drains ends later. After a drain the shards may differ by 4%, and a balancer that runs for another reason then evens that out.
+**Cost.** The first of several drains ends later, and writes are slower during the shorter time for which all run. After a drain the shards may differ by 4%, and a balancer that runs for another reason then evens that out.

@@ -14,10 +14,10 @@ A server took four new replicas at a time, so few rebuilds shared a flush. And 8
 
 | Replicas rebuilt 41 s after the kill, with a repair timeout of 3 s | Runs |
 |---|---|
-| Before | 61 |
-| After | 258 |
+| Before | 61, 54, 65 |
+| After | 258, 203, 223 |
 
-The 8 cores were reserved, and the disk was shared with other work. The two changes were not timed apart. No write failed, and their p99 stayed below 0.1 s.
+The runs alternated. The 8 cores were reserved, and the disk was shared with other work. The two changes were not timed apart. No write failed.
 
 **Wrong guess.** That the compaction was slow because small files did not count as ingestion, which lifts its rate limit. Lifting it gave 69. The time goes to the number of files, not to their bytes.
 

@@ -14,6 +14,8 @@
 
 The tester proposed to share sums among rules with equal shards. That would not help 1,000 different sets, and batches do.
 
+The tester's script counted 33 new terms with 0.7.0, and 0 and 1 in two runs with the fix, on an overloaded machine. That one term was not traced.
+
 **Tests.** `ManyRulesTest` measures the work of one event by its allocations, in an even and in an uneven cluster. Without the fix one event added 18 and 25 MB, against a limit of 2. The fix for small rules has no such test, because the old code allocated too little.
 
 **Cost.** In an uneven cluster, a rule waits for its batch. With 1,000 rules of 16,384 shards a pass takes 500 searches, so over a minute, and a `status` that finds no move takes 500 steps. The checkpoint of such rules still has 32 MB, which each flush copies.

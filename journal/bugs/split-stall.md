@@ -10,8 +10,8 @@ Three servers had 1,000 replicas and 450,000 chunks each, with 900,000 rows and 
 
 | | Slowest write, ms | Failed writes |
 |---|---|---|
-| Before | 1,930 | 11 |
-| After | 136 | 0 |
+| Before, two runs | 1,930; 1,858 | 11; 12 |
+| After, two runs | 136; 146 | 0; 0 |
 
 RESP fails a write after 1.8 s, so the first row understates the stall, which lasted about 4 s. With and without the fix, the median write takes about 10 ms instead of 2 for some 25 s, while the leaders measure their chunks.
 
