@@ -17,7 +17,7 @@ Figures are of 0.7.0 or its development builds, unless they name another version
 | Copies | A slow or rebuilding replica slows or pauses the moves into its shard. An absent one pauses them for 15 s, and needs a rebuild if a job then goes on without it. |
 | Copies | While a recipient [compacts level 0](bugs/level-0-collapse.md), copies to its shards pause, and `status` shows only `copying`. If users' writes keep that compaction running, a shard takes one file every 30 s. That aborted no move in two runs. Rebuilds do not pause. |
 | Pacer | Among delays with another cause, it tolerates stalls of up to 35 ms that the job does cause. That rule was tested only against a model. |
-| Reshard | Its cutover blocks the writes of all its chunks until the slowest shard has prepared: 1 to 1.5 s on 48 machines, and in a model 3 s for 10,000 shards. RESP writes fail after 1.8 s. It commits only in a gap between stops that is as long as that cutover. |
+| Reshard | Its [cutover](decisions/reshard-cutover.md) blocks the writes of all its chunks until the slowest shard has prepared: 1 s on 400 servers, and 4 s with 27,000 copies on six. RESP writes fail after 1.8 s. It commits only in a gap between stops that is as long as that cutover. The leader applies the end of 27,000 copies in one turn of 0.15 s, so the 200,000 that are admitted would probably cost an election. |
 | Repair | A repair that needs chunk moves waits under a hold. An exchange of replicas can run beside a repair. The balancer can pause for 90 s while a server's loss is undecided. |
 | Damage | Damage in a log or a level-0 file costs a rebuild of the whole server. By reading, so does damage in a file that has just become obsolete. |
 | Damage | A node exits on a failed sync, on corruption with fewer than three replicas, and on a second corruption while `damaged/` exists. One shard without an intact peer blocks that server's rebuilds. |
@@ -38,7 +38,6 @@ Figures are of 0.7.0 or its development builds, unless they name another version
 | Coordinators | A shard without a leader blocks `recover --coordinators` until `recover --lost-nodes`. Empty coordinators lose settings, outcomes and the audit log. |
 | Coordinators | If half of the witness shards are lost for good, no stop is OK. |
 | Upgrades | At cluster version 8, a shard whose disks are all from before a move blocks `stop` until `upgrade finalize`, and no message says so. |
-| Volumes | A cold start beside a server that has missed the end of the latest snapshot window [keeps the cluster down](bugs/seed-61001284.md) until `recover --resume-history`. |
 | Commands | A live `export` of a range that has lost rows exits 75, although no repetition helps. The admin routes take a null `grace_ms`, `volume_snapshots` or `release_after_ms` for an absent one. |
 | Backup | Between a restore and the first backup after it, `--as-of` can [select](bugs/sequel-4.md) a backup that the restore has discarded, with exit code 0. |
 | Holds | By reading, a new leader whose clock is up to 10 s ahead [makes a hold seem older](bugs/fences-1.md), so a delayed `start` without `--stop-id` can release a later stop. `outcome` shows a start that its client rejected for a younger hold as OK. A start that will be refused can log a problem of a snapshot window. |
@@ -48,7 +47,7 @@ Figures are of 0.7.0 or its development builds, unless they name another version
 | Backup | The first backup of a recreated cluster, or after a loss of all coordinators below cluster version 9, cannot notice a mount that is missing on every machine. |
 | Scale | A search of the balancer, a measurement of the disks and the last step of `status` [visit all shards](decisions/leader-at-scale.md): 5 to 40 ms with 10,000, and up to 110 in cold code. Creating such a cluster takes one turn of 0.3 s. A router has a connection to every server. |
 | Slow servers | A server that is slow but alive keeps its replicas. On 400 one-core machines one had a part in 40 to 70% of the slowest writes, which took up to 5.7 s. On noisy machines servers judge themselves slow and normal in turn, which caused 20 shard elections a second among 950. A coordinator that judges itself slow still wins elections, and then hands over. |
-| Unexplained | With 4,000 shards a restore transferred nothing in its first 55 of 76 s, and a full backup spent 55 of 82 s on its last third. The slowest stop there took 783 ms. On 950 servers one chunk of a reshard took 18 s longer than the others. On 12 noisy servers one write took 10 s during a repair, and a repair during a rebalance 64 s. |
+| Unexplained | With 4,000 shards the servers were 54% idle during a restore of 41 s. Rebuilds of small replicas [wait for compactions](bugs/dense-repair.md). On 950 servers one chunk of a reshard took 18 s longer than the others. On 12 noisy servers one write took 10 s during a repair, and a repair during a rebalance 64 s. |
 | Bench | `bench` has no timeout for RESP, so it does not finish beside a paused server. Its preload gives up after five passes if a slow replica refuses writes, as for 6,716 of 18.9 million rows in one run. |
 | RESP | Clients that send one command at a time get no backpressure while a router connects. On 12 just-started servers whose hosts withheld 20 to 55% of their time, 2.6% of the first 10 s failed. TLS handshakes of the RESP and HTTP ports do not yield. |
 | RESP | On an overloaded machine, a half-closed pipeline of 20,000 writes once had only 1,024 applied. The likely cause is by design: an end of input 50 ms after the last command counts as a client's timeout. At twice the sustainable rate, 12% of the writes there ended `UNKNOWN`. |
@@ -62,7 +61,7 @@ Figures are of 0.7.0 or its development builds, unless they name another version
 | Users | A node that has missed a removal, or is empty, serves that credential the rows that it can reach, and its own routes, until it hears of the change. |
 | Recovery | A group of three still [waits](../docs/internals/recovery.md) if a second replica crashes within 2 minutes of a silent death, or if one of three machines that each run a coordinator and a server stays off after all stopped. |
 | Store | A long reader pins other ranges too if its changed rows do not fit twice. Opening a rebuilt replica scans metadata on the event loop. An ingestion waits for a compaction. Some aborts are followed by 300 MiB of compaction. At 40,000 table files, each flush and each ingestion of a moved chunk takes [50 to 100 ms](decisions/dense-servers.md). |
-| Splits | A shard visits each of its occupied chunks in one turn. The mean chunk stays between 48 and 96 MiB. The reads that measure the halves go on under a hold. |
+| Splits | A shard visits each of its occupied chunks in one turn, and a backup or a change of settings during a split [bypasses its pacing](bugs/split-stall.md). The mean chunk stays between 48 and 96 MiB. The reads that measure the halves go on under a hold. |
 | Backup | One write took 400 ms during `backup --output` at 400 shards; the cause is unknown. |
 | Placement | The check of an import's room ignores a running removal, and the reverse. Under short terms, a very large cluster [does not try](decisions/placement-timers.md) every server for an exchange of replicas. |
 | Copies | A copy [restarts](decisions/change-confirmation.md) if its recipient accepts no batch for 262,144 entries with deletes, conditional writes or transactions, and the donor's leader then changes. A throttled reshard never catches up if its holds [admit more](bugs/aging-6.md) than 5/8 of what it may send between them. |
@@ -79,6 +78,8 @@ Figures are of 0.7.0 or its development builds, unless they name another version
 ## Missed targets
 
 [Performance](../docs/performance.md) has the method, and [the earlier releases](measurements/releases.md#transfers-of-050) their figures.
+
+The [run at full size](measurements/full-size-0.8.0.md) lists the targets that 0.8.0 misses there, and what stands in the way. On one machine it [misses](decisions/write-path-0.8.md) 220,000 writes a second and a p99 of 25 ms, and [a time to safe](decisions/takeover.md) of 15 ms, or 25 under `kill -9`.
 
 These are of 0.7.0:
 

@@ -6,4 +6,4 @@
 
 **Fix.** A repetition that finds its job already failed exits 3, and asks for a new id. The call that sees the job fail still exits 75, so a script that then retries without `--id` keeps working. Restores and imports are excluded, because each of their attempts is a new job.
 
-**Test.** `BackupCommandOutcomeTest.repetitionOfAFailedBackupHasADefiniteOutcome`.
+**Test.** `BackupCommandOutcomeTest.repetitionOfAFailedBackupHasADefiniteOutcome`. `PruneFallbackTest.pruneWhoseJobHasFailedDeletesNothing` required the old 75 of such a repetition, and now requires 3.

@@ -72,7 +72,7 @@ class PruneFallbackTest {
 
             assertThat(cluster.runCli(prune).expectExitCode(75).err()).contains("--local");
             cluster.runJson(0, "abort", "prune");
-            cluster.runJson(75, prune);
+            cluster.runJson(3, prune);
 
             assertThat(relativePath.resolve("backups").toFile().list()).hasSize(2);
         } finally {
