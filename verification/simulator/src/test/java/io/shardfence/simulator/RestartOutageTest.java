@@ -4,7 +4,9 @@ import static io.shardfence.simulator.LostNodesScript.KEY_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.fakes.Commands;
+import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
+import io.shardfence.protocol.wire.ClusterSpec;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.raft.RaftOptions;
@@ -63,5 +65,21 @@ class RestartOutageTest extends OutageScenario {
         script.simulation.waitUntil(
                 "the added node has left", () -> cluster.getTopology().getNodesCount() == 2);
         assertThat(cluster.getTopology().getUnstartedCoordinatorsList()).isEmpty();
+    }
+
+    @Test
+    void soleCoordinatorRestartsJustAfterAnAdditionThatItsClusterFileHas() {
+        startCluster(new ClusterShape(1, 1, 1, 1, 4, 1, 4, true, 256, 4_096, RaftOptions.DEFAULT));
+        NodeInfo added = ClusterShape.createNode(3, NodeRole.NODE_ROLE_COORDINATOR);
+        requireOk(Commands.createNodeChange(
+                "add", ChangeNodeCommand.newBuilder().setNode(added.toBuilder().clearId())));
+        ClusterSpec.Builder file = cluster.getClusterFile().toBuilder();
+        file.getTopologyBuilder().addNodes(added);
+        cluster.setClusterFile(file.build());
+
+        script.restartNodes(cluster.getAllNodes());
+
+        long rowCount = countReadableRows();
+        KnownBugs.expectFailure("relay-1", () -> assertThat(rowCount).isEqualTo(KEY_COUNT));
     }
 }
