@@ -9,8 +9,8 @@ A model that had not written them read 680c9a7c, 98dbaee0, a09eaaba, 050e3074, 7
 | Build | Later writes that were undone |
 |---|---|
 | 0.7.0 | 49 and 83% |
-| Before 98dbaee0 | 3 and 4%, while 29 and 42% of the live pipelines' writes failed as `UNAVAILABLE` |
-| With these changes | 12 to 15% in five runs |
+| Before 98dbaee0 | 3 and 4%, while 26 and 42% of the live pipelines' writes failed as `UNAVAILABLE` |
+| With these changes | 12 to 15% in five runs, one of them with trace output |
 | The same, with a full close or without the other pipelines | None of 5,840, and none of 6,960 |
 | An experiment that refuses output as a proof while reading is off | 2% |
 
