@@ -3,6 +3,7 @@ package io.shardfence.server.resp;
 import static io.shardfence.server.resp.TestConnection.encodeCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardfence.fakes.KnownBugs;
 import io.shardfence.transport.MemoryBudget;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -76,6 +77,22 @@ class DelayedCloseTest {
 
         assertThat(connection.channel.config().isAutoRead()).isFalse();
         assertThat(keyspace.getPendingCount()).isZero();
+    }
+
+    /** As above, but the router has not read for less than {@link LoopMonitor#MIN_LAG_MS}. */
+    @Test
+    void backlogThatTheRouterHasBrieflyNotReadIsNotConfirmed() {
+        connection.budget.openAccount(() -> {}, () -> {}).addBytes(connection.budget.getLimitBytes() / 4 * 3);
+        connection.sendBytes(
+                "GET other\n" + encodeCommand("SET", "other", "v").repeat(2_000) + RECEIVE_BUFFER.repeat(40));
+        connection.runLoop(LoopMonitor.MIN_LAG_MS / 5);
+        connection.readReplies();
+
+        connection.runLoop(LoopMonitor.MIN_LAG_MS / 2);
+
+        assertThat(connection.channel.config().isAutoRead()).isFalse();
+        KnownBugs.expectFailure(
+                "routes-1", () -> assertThat(keyspace.getPendingCount()).isZero());
     }
 
     /** The same input from a live client, which sends on whenever the router reads. Only reading past the backlog shows that. */
