@@ -8,7 +8,6 @@ import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.BackupSpec;
 import io.shardfence.protocol.wire.BeginRepositoryJobCommand;
-import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.JobState;
 import io.shardfence.raft.RaftOptions;
@@ -17,6 +16,7 @@ import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.RuleSet;
 import io.shardfence.simulator.cluster.SimulatedCluster;
 import io.shardfence.simulator.workload.MemoryRepository;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
@@ -68,18 +68,22 @@ class SlowBackupServerTest {
     void followerThatCannotApplyTheCutIsSkippedWithinAShortLeadership() {
         cluster.getNode(listReplicas().get(0)).getDisk().setWriteStalled(true);
         simulation.getScheduler().runFor(20_000);
+        List<Long> uploadLeaderTerms = new ArrayList<>();
 
         Job job = runBackup(() -> {
             if (simulation.readJob(JOB).getStage().equals("uploading")) {
-                Command.Builder stepDown =
-                        Command.newBuilder().setId(simulation.getRecorder().createCommandId("step-down"));
-                stepDown.getStepDownBuilder();
-                client.sendAdminRequest(
-                        AdminRequest.newBuilder().setCommand(stepDown).build(), 1_000, reply -> {});
+                uploadLeaderTerms.add(cluster.findCoordinatorLeader()
+                        .orElseThrow()
+                        .getCoordinator()
+                        .getTerm());
+                simulation.getOperator().requestStepDown(1_000);
             }
         });
 
         assertThat(job.getState()).isEqualTo(JobState.JOB_STATE_COMMITTED);
+        uploadLeaderTerms.add(
+                cluster.findCoordinatorLeader().orElseThrow().getCoordinator().getTerm());
+        assertThat(uploadLeaderTerms).hasSizeGreaterThan(1).doesNotHaveDuplicates();
         simulation.checkHistory();
     }
 
