@@ -212,6 +212,11 @@ public final class PrefixedStore implements KeyValueStore {
         }
 
         @Override
+        public boolean isUnreadable() {
+            return snapshot.isUnreadable();
+        }
+
+        @Override
         public void close() {
             snapshot.close();
         }

@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -28,6 +29,7 @@ final class FakeSnapshot implements StoreSnapshot {
     private final KeyRange range;
     private final StateImage image;
     private Runnable onClose;
+    private BooleanSupplier isDeleted = () -> false;
     private boolean closed;
     private @Nullable StoreFiles files;
 
@@ -169,6 +171,16 @@ final class FakeSnapshot implements StoreSnapshot {
     FakeSnapshot addFiles(RandomGenerator random) {
         files = new FakeStoreFiles(store, range, image, random, () -> closed);
         return this;
+    }
+
+    /** Makes this snapshot the checkpoint of an earlier process, which has only the files on the disk. */
+    void markRecovered(BooleanSupplier isCheckpointDeleted) {
+        isDeleted = isCheckpointDeleted;
+    }
+
+    @Override
+    public boolean isUnreadable() {
+        return isDeleted.getAsBoolean();
     }
 
     @Override

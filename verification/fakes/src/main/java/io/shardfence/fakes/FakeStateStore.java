@@ -296,12 +296,15 @@ public final class FakeStateStore implements StateStore {
     @Override
     public Map<ByteString, StoreSnapshot> recoverCheckpoints() {
         Map<ByteString, StoreSnapshot> snapshots = new LinkedHashMap<>();
-        disk.getCheckpoints()
-                .forEach((label, checkpoint) -> snapshots.put(label, openCheckpointSnapshot(label, checkpoint)));
+        disk.getCheckpoints().forEach((label, checkpoint) -> {
+            FakeSnapshot snapshot = openCheckpointSnapshot(label, checkpoint);
+            snapshot.markRecovered(() -> !disk.getCheckpoints().containsKey(label));
+            snapshots.put(label, snapshot);
+        });
         return snapshots;
     }
 
-    private StoreSnapshot openCheckpointSnapshot(ByteString label, FakeDisk.Checkpoint checkpoint) {
+    private FakeSnapshot openCheckpointSnapshot(ByteString label, FakeDisk.Checkpoint checkpoint) {
         openSnapshotCount++;
         return new FakeSnapshot(this, checkpoint.range(), checkpoint.image(), () -> deleteCheckpoint(label))
                 .addFiles(process.getRandom());

@@ -17,6 +17,7 @@ import io.shardfence.simulator.workload.SlowWorkers;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -84,6 +85,30 @@ class CrashedCutTest implements SlowWorkers.Behavior {
         assertThat(simulation.checkHistory().getViolations()).isEmpty();
         simulation.getScheduler().runFor(5_000);
         assertThat(servers).allMatch(server -> server.getDisk().getCheckpointCount() == 0);
+    }
+
+    @Test
+    void backupTakesANewCutIfTheStoresDeleteItsResumedCheckpoints() {
+        repository.wrapWorkers(workers -> new SlowWorkers(cluster.getScheduler(), workers, this));
+        simulation.startCluster();
+        simulation.runOperations(OperationType.SET, simulation.getAllKeys());
+        beginBackup(JOB);
+        waitForJob(JOB, job -> job.getStage().equals("uploading"));
+        simulation.getScheduler().runFor(SAVED_CUT_AGE_MS);
+        List<SimulatedNode> servers = cluster.getTopology().getShards(0).getReplicasList().stream()
+                .map(cluster::getNode)
+                .toList();
+        NodeFaults.powerOff(servers);
+        simulation.startCluster();
+        simulation.getScheduler().runFor(5_000);
+        assertThat(servers).allMatch(server -> server.getDisk().getCheckpointCount() == 2);
+
+        servers.forEach(server -> server.getDisk().deleteCheckpoints());
+        isUploadBlocked = false;
+
+        Job job = waitForJob(JOB, Job::hasEndTimeUs);
+        assertThat(job.getResult().getBackup().getBackup()).as("%s", job).isEqualTo("backup-00001");
+        assertThat(simulation.checkHistory().getViolations()).isEmpty();
     }
 
     private void beginBackup(String job) {

@@ -105,6 +105,9 @@ public interface StoreSnapshot extends AutoCloseable {
      */
     void saveCheckpoint(ByteString label);
 
+    /** Returns whether this is an earlier process's checkpoint that the store has deleted or failed to read. Its callbacks may then never run. */
+    boolean isUnreadable();
+
     /** Returns null unless this is a {@link StateStore#openCheckpoint checkpoint}. */
     default @Nullable StoreFiles getFiles() {
         return null;

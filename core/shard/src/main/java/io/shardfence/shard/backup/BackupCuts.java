@@ -275,7 +275,10 @@ public final class BackupCuts {
         closeUnpairedCheckpoints();
         releaseIdle(nowMs);
         for (Backup backup : backups.values()) {
-            if (backup.pinned != null) {
+            if (backup.pinned != null && backup.pinned.isUnreadable()) {
+                // The coordinator waits for a replica that reports the cut, and takes a new cut only without it.
+                backup.replaceCut(null);
+            } else if (backup.pinned != null) {
                 backup.pinned.saveCheckpointsIfDue(nowMs);
             }
         }

@@ -116,6 +116,10 @@ final class PinnedCut {
         return hasUnconfirmedPage;
     }
 
+    boolean isUnreadable() {
+        return rows.isUnreadable();
+    }
+
     boolean hasSlowRead() {
         return readStartMs.isPresent() && server.getNowMs() - readStartMs.getAsLong() >= SLOW_READ_MS;
     }

@@ -83,6 +83,11 @@ public final class PinnedRows implements AutoCloseable {
         deleteRecords.saveCheckpoint(deleteRecordsLabel);
     }
 
+    /** See {@link StoreSnapshot#isUnreadable}. */
+    public boolean isUnreadable() {
+        return rows.isUnreadable() || deleteRecords.isUnreadable();
+    }
+
     public RowFormat getFormat() {
         return format;
     }

@@ -55,6 +55,10 @@ public final class RowSnapshot implements AutoCloseable {
         snapshot.saveCheckpoint(label);
     }
 
+    boolean isUnreadable() {
+        return snapshot.isUnreadable();
+    }
+
     /** Reads from {@code from} until either limit is reached, with {@link #checkRows}. The callback never runs within the call. */
     public void readPage(RowCursor from, int maxRowCount, int maxBytes, Consumer<RowPage> onPage) {
         snapshot.readPage(listRanges(from), maxRowCount, maxBytes, checkRows(onPage));

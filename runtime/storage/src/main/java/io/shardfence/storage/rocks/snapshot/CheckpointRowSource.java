@@ -20,6 +20,7 @@ final class CheckpointRowSource implements RowSource {
     private final SortedOverlay deletedRanges = new SortedOverlay();
     private @Nullable RocksDB database;
     private boolean hasDeletedRanges;
+    private volatile boolean unreadable;
 
     CheckpointRowSource(Path directory, Options options, StoreThreads threads) {
         this.directory = directory;
@@ -34,6 +35,7 @@ final class CheckpointRowSource implements RowSource {
                 RowCursor cursor = new RowCursor(openDatabase(), readOptions, range, reverse, deletedRanges)) {
             return cursor.visitRows(visitor);
         } catch (RocksDBException e) {
+            markUnreadable();
             throw new UnreadableException("cannot read the checkpoint " + directory + ": " + e.getMessage());
         }
     }
@@ -41,6 +43,14 @@ final class CheckpointRowSource implements RowSource {
     @Override
     public void close() {
         threads.checkpointer.submit(this::closeDatabase);
+    }
+
+    void markUnreadable() {
+        unreadable = true;
+    }
+
+    boolean isUnreadable() {
+        return unreadable;
     }
 
     synchronized void closeDatabase() {

@@ -12,7 +12,6 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -46,7 +46,7 @@ public final class Checkpoints {
 
     private final RocksSnapshot.Context context;
     private final Path root;
-    private final List<CheckpointRowSource> recoveredSources = new ArrayList<>();
+    private final Map<Path, CheckpointRowSource> recoveredSources = new ConcurrentHashMap<>();
 
     /** Only the checkpointer thread uses it. */
     private final Set<Path> directories = new HashSet<>();
@@ -148,7 +148,7 @@ public final class Checkpoints {
 
     /** The store's threads must have ended. The checkpoints stay on the disk. */
     public void closeDatabases() {
-        recoveredSources.forEach(CheckpointRowSource::closeDatabase);
+        recoveredSources.values().forEach(CheckpointRowSource::closeDatabase);
     }
 
     private void completeCheckpoint(Path directory, KeyRange range, ByteString label) {
@@ -168,7 +168,7 @@ public final class Checkpoints {
         }
         CheckpointRowSource source =
                 new CheckpointRowSource(directory, context.database().checkpointOptions, context.threads());
-        recoveredSources.add(source);
+        recoveredSources.put(directory, source);
         snapshots.put(
                 label,
                 new RocksSnapshot(context, range, source, () -> scheduleDeletion(directory))
@@ -178,6 +178,10 @@ public final class Checkpoints {
 
     private void deleteCheckpoint(Path directory) {
         directories.remove(directory);
+        CheckpointRowSource source = recoveredSources.get(directory);
+        if (source != null) {
+            source.markUnreadable();
+        }
         runOrLog("delete", directory, () -> {
             Files.deleteIfExists(directory.resolve(DESCRIPTION_FILE));
             for (File file : listFiles(directory)) {

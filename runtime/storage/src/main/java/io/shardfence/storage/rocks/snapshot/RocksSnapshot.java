@@ -207,6 +207,11 @@ public final class RocksSnapshot implements StoreSnapshot {
         context.checkpointRequests().add(new ViewCheckpoints.Request(live, label, this::releaseReference, release));
     }
 
+    @Override
+    public boolean isUnreadable() {
+        return source instanceof CheckpointRowSource checkpoint && checkpoint.isUnreadable();
+    }
+
     /** Makes this snapshot a checkpoint. */
     public RocksSnapshot addFiles(CheckpointFiles checkpointFiles) {
         files = checkpointFiles;

@@ -1,6 +1,7 @@
 package io.shardfence.storage.rocks.snapshot;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.protocol.env.DiskUsage;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.storage.rocks.database.StateDatabase;
 import io.shardfence.storage.rocks.database.StoreRecord;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.RocksDB;
@@ -66,8 +68,11 @@ public final class ViewCheckpoints {
         CompletableFuture<Boolean> durable = new CompletableFuture<>();
         context.threads().writer.submit(() -> flusher.request(() -> durable.complete(true)));
         context.threads().awaitResult(durable);
+        // Checkpoints.limitSpace sees only finished checkpoints, so the differences of a round share this budget.
+        DiskUsage usage = monitor.getUsage();
+        AtomicLong budgetBytes = new AtomicLong(Math.max(0, usage.freeBytes() - usage.getMarginBytes()) / 2);
         for (LinkedView linked : context.threads().callOnWriter(() -> linkViews(requests))) {
-            completeCheckpoint(linked);
+            completeCheckpoint(linked, budgetBytes);
         }
     }
 
@@ -83,7 +88,7 @@ public final class ViewCheckpoints {
         return linkedViews;
     }
 
-    private void completeCheckpoint(LinkedView linked) throws RocksDBException, IOException {
+    private void completeCheckpoint(LinkedView linked, AtomicLong budgetBytes) throws RocksDBException, IOException {
         Request request = linked.request();
         SnapshotView view = linked.view();
         Path directory = linked.directory();
@@ -98,12 +103,18 @@ public final class ViewCheckpoints {
         }
         var unused = request.release().thenRun(() -> checkpoints.scheduleDeletion(directory));
         checkpoints.completeEditedCheckpoint(
-                directory, view.range, request.label(), () -> writeDifferences(view, directory), request.onEnd());
+                directory,
+                view.range,
+                request.label(),
+                () -> writeDifferences(view, directory, budgetBytes),
+                request.onEnd());
     }
 
     /** A later renewal may add preserved rows meanwhile. They have the view's values too, so they do no harm. */
-    private void writeDifferences(SnapshotView view, Path directory) throws RocksDBException {
+    private void writeDifferences(SnapshotView view, Path directory, AtomicLong budgetBytes)
+            throws RocksDBException, IOException {
         StateDatabase database = context.database();
+        long byteCount = 0;
         try (RocksDB checkpoint = RocksDB.open(database.checkpointOptions, directory.toString());
                 RowCursor.PointSource differences = view.openDifferences(database.rocks);
                 FlushOptions options = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
@@ -115,6 +126,11 @@ public final class ViewCheckpoints {
             }
             for (Write.Point point = differences.readNextPoint(); point != null; point = differences.readNextPoint()) {
                 context.threads().checkRunning();
+                byteCount += point.getByteCount();
+                if (byteCount > budgetBytes.get()) {
+                    throw new IOException(
+                            "its changed rows exceed the " + budgetBytes + " bytes that the disk can spare");
+                }
                 byte[] value = point.value();
                 if (value == null) {
                     checkpoint.delete(database.writeOptions, point.key());
@@ -124,5 +140,6 @@ public final class ViewCheckpoints {
             }
             checkpoint.flush(options);
         }
+        budgetBytes.addAndGet(-byteCount);
     }
 }

@@ -130,6 +130,19 @@ class CheckpointsTest {
         freeBytes.set(driver.store.getDiskUsage().getMarginBytes());
         driver.pollUntil(() -> listFiles(".*").isEmpty());
         assertOriginalRows();
+        assertThat(snapshot.isUnreadable()).isFalse();
+    }
+
+    @Test
+    void lackOfSpaceMakesARecoveredCheckpointUnreadable() {
+        restartStore();
+        StoreSnapshot recovered = driver.store.recoverCheckpoints().get(LABEL);
+        assertThat(recovered.isUnreadable()).isFalse();
+
+        freeBytes.set(driver.store.getDiskUsage().getMarginBytes() - 2);
+        driver.pollUntil(() -> listFiles("DESCRIPTION").isEmpty());
+
+        assertThat(recovered.isUnreadable()).isTrue();
     }
 
     @ParameterizedTest
@@ -159,6 +172,7 @@ class CheckpointsTest {
                 page -> onResult.accept(true)));
 
         assertThat(failed).isTrue();
+        assertThat(recovered.isUnreadable()).isTrue();
         assertThat(driver.countRows(RANGE)).isEqualTo(ROW_COUNT - DELETED_ROW_COUNT);
     }
 

@@ -102,6 +102,27 @@ class ViewCheckpointsTest {
         driver.pollUntil(() -> listCheckpoints().findAny().isEmpty());
     }
 
+    /** The rows compress well, so the check of finished checkpoints would keep the first one. Requests end in their order. */
+    @Test
+    void snapshotIsNotSavedIfItsDifferencesExceedHalfTheSpareSpace() {
+        driver = new StoreDriver(directory, (path, executor) -> SmallStores.open(path, executor, () -> 12 << 20));
+        assertThat(driver.store.getDiskUsage().getMarginBytes()).isBetween(7L << 20, 9L << 20);
+        for (int row = 0; row < 48; row++) {
+            driver.store.put(StoreDriver.createKey(0, row), new byte[64 << 10]);
+        }
+        StoreSnapshot largeSnapshot = driver.store.openSnapshot(StoreDriver.createRange(0, 0, 48));
+        StoreSnapshot smallSnapshot = driver.store.openSnapshot(StoreDriver.createRange(0, 0, 1));
+        driver.store.commit();
+
+        largeSnapshot.saveCheckpoint(ByteString.copyFromUtf8("large"));
+        smallSnapshot.saveCheckpoint(ByteString.copyFromUtf8("small"));
+        driver.pollUntil(() -> listFiles().anyMatch("DESCRIPTION"::equals));
+        driver.close();
+        driver = new StoreDriver(directory, SmallStores::open);
+
+        assertThat(driver.store.recoverCheckpoints()).containsOnlyKeys(ByteString.copyFromUtf8("small"));
+    }
+
     private void changeRows(Random random) {
         for (int count = 0; count < 100; count++) {
             int storageId = random.nextInt(STORAGE_ID_COUNT);
