@@ -72,7 +72,7 @@ class PruneFallbackTest {
 
             assertThat(cluster.runCli(prune).expectExitCode(75).err()).contains("--local");
             cluster.runJson(0, "abort", "prune");
-            cluster.runJson(3, prune);
+            assertThat(cluster.runJson(3, prune).toString()).contains("only a new --id repeats it");
 
             assertThat(relativePath.resolve("backups").toFile().list()).hasSize(2);
         } finally {

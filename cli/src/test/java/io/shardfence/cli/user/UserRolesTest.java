@@ -24,7 +24,6 @@ import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.StartScrubCommand;
 import io.shardfence.protocol.wire.Topology;
-import io.shardfence.protocol.wire.TopologyDelta;
 import io.shardfence.protocol.wire.TopologyQuery;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -178,30 +177,41 @@ class UserRolesTest {
         }
     }
 
+    /**
+     * A coordinator keeps only as many bytes of deltas as its topology has. The activation of the new shard can therefore discard the
+     * first delta before the query arrives. Each attempt enlarges the topology by a shard, until all its deltas fit.
+     */
     @Test
     void peerPortShowsNoUserTableInTopologiesOrDeltas() {
         try (ShardfenceClient client = logins.connectJava(logins.addUser("observer", "reader"))) {
-            AdminRequest.Builder query = AdminRequest.newBuilder().setTopology(TopologyQuery.getDefaultInstance());
-            Topology base = client.sendAdminRequest(query.build(), Logins.TIMEOUT)
-                    .join()
-                    .getTopology();
-            logins.addUser("newcomer", "reader");
-            // A delta that keeps the table.
-            CLUSTER.runJson(0, "shard", "add", "--count", "1");
-
-            query.setKnownTopologyVersion(base.getVersion()).setKnownTopologyLeadershipId(base.getLeadershipId());
-            List<TopologyDelta> deltas = client.sendAdminRequest(query.build(), Logins.TIMEOUT)
-                    .join()
-                    .getTopologyDeltas()
-                    .getDeltasList();
-
-            assertThat(base.getVersion()).isPositive();
-            assertThat(base.hasUserTable()).isFalse();
-            assertThat(deltas)
-                    .hasSizeGreaterThan(1)
-                    .noneMatch(delta ->
-                            delta.getKeepsUserTable() || delta.getChanges().hasUserTable());
+            TestCluster.waitUntil("a reply with deltas", () -> {
+                AdminReply reply = changeAndQueryTopology(client);
+                if (reply.hasTopology()) {
+                    assertThat(reply.getTopology().hasUserTable()).isFalse();
+                    return false;
+                }
+                assertThat(reply.getTopologyDeltas().getDeltasList())
+                        .hasSizeGreaterThan(1)
+                        .noneMatch(delta ->
+                                delta.getKeepsUserTable() || delta.getChanges().hasUserTable());
+                return true;
+            });
         }
+    }
+
+    /** Adds a user and a shard, and returns the reply to a query that names the topology from before them. */
+    private static AdminReply changeAndQueryTopology(ShardfenceClient client) {
+        AdminRequest.Builder query = AdminRequest.newBuilder().setTopology(TopologyQuery.getDefaultInstance());
+        Topology base =
+                client.sendAdminRequest(query.build(), Logins.TIMEOUT).join().getTopology();
+        assertThat(base.getVersion()).isPositive();
+        assertThat(base.hasUserTable()).isFalse();
+        logins.addUser("newcomer-" + base.getVersion(), "reader");
+        // A delta that keeps the table.
+        CLUSTER.runJson(0, "shard", "add", "--count", "1");
+
+        query.setKnownTopologyVersion(base.getVersion()).setKnownTopologyLeadershipId(base.getLeadershipId());
+        return client.sendAdminRequest(query.build(), Logins.TIMEOUT).join();
     }
 
     @Test
