@@ -372,7 +372,7 @@ the load's own. [The journal](../decisions/move-comparison.md) has the runs so f
 ## Failed runs of 0.6.2 beside 8d059ef5
 
 `scripts/measure-jobs --rows-mib 2000` first ran 0.6.2 and 0.7.0 alternately. All three runs of 0.6.2 exited 1 before they printed a figure: since c90b37c0 the check of the rows read `export --output -`, which 0.6.2 takes for a file name.
-The [published runs](../../docs/performance.md#jobs) of 0.6.2 therefore came afterwards, with the script patched to check exported files. There was no time left to compare `archive` again.
+The [published runs](#jobs-at-8d059ef5) of 0.6.2 therefore came afterwards, with the script patched to check exported files. There was no time left to compare `archive` again.
 
 ## Jobs at db123619, in turn with 0.6.2
 
@@ -389,3 +389,71 @@ The [published runs](../../docs/performance.md#jobs) of 0.6.2 therefore came aft
 | Restore | 116 | 249; 235; 223 | 110 | 48; 51; 53 | | |
 
 The repair of 66 CPU-s/GiB wrote three times the bytes of the others, and was not traced.
+
+## Jobs at 8d059ef5
+
+These were the manual's figures for 0.7.0: the median and range of three runs of `scripts/measure-jobs --rows-mib 2000 --merge-wait 4`. No row was wrong, and no write failed.
+0.7.0 is 8d059ef5. **The builds did not alternate:** 0.6.2 ran afterwards, on a fresh machine of the same type.
+
+| Job | MiB/s: 0.6.2 | 0.7.0 | CPU-s/GiB: 0.6.2 | 0.7.0 | Write p99, ms: 0.6.2 | 0.7.0 |
+|---|---|---|---|---|---|---|
+| None | | | | | 2.4 (2.1–2.8) | 4.4 (4.2–5.0) |
+| Import | 41 (32–44) | 176 (160–217) | 209 (195–249) | 57 (52–68) | | |
+| Full backup | 274 (86–322) | 259 (250–264) | 14 (13–15) | 20 (20–22) | 15 (9–17) | 17 (17–18) |
+| Its verification | 530 (283–549) | 1,199 (1,061–1,227) | 7.8 (7.2–11) | 3.8 (3.8–4.4) | 5 (4–7) | 9 (8–13) |
+| Backup after 0.1% changed | 354 (332–376) | 1,840 (1,745–2,081) | 6.5 (6.0–6.5) | 1.4 (1.2–1.6) | 8 (7–8) | 10 (9–10) |
+| Backup after 2% | 353 (328–358) | 1,673 (1,645–1,841) | 7.0 (6.3–7.2) | 1.8 (1.7–1.9) | 8 (8–10) | 12 (12–14) |
+| `verify --new` | | 3,366 (3,201–3,506) | | 1.0 (0.9–1.0) | | 10 (9–11) |
+| Moving half of the chunks | 408 (348–424) | 442 (387–462) | 63 (61–78) | 56 (55–66) | 42 (17–47) | 54 (41–55) |
+| Repair of a killed server | 133 (129–133) | 238 (127–270) | 18 (14–19) | 18 (13–34) | 12 (10–23) | 16 (14–20) |
+| Restore | 171 (169–176) | 451 (448–472) | 107 (104–108) | 31 (30–31) | | |
+
+**A full backup takes 45% more CPU time than in 0.6.2, and every median of write p99 is higher.** The ranges of the rates overlap for full backups, moves and repairs.
+
+## A development build of 0.8.0, in turn with 0.7.0
+
+This is what all changes from 0.7.0 (8c285cba) to 32611e98 cost and gain together. No change was timed alone, and later commits are not included. The builds alternated, 0.7.0 first and without a warm-up, on a 32-core AMD EPYC virtual machine that ran nothing else;
+each of the two comparisons had a fresh one. Cells list every run in order. A difference counts only where the ranges do not overlap.
+
+### `archive` at 32611e98
+
+`scripts/compare-builds --part archive`, four times each. Every run passed its promise checks. The slowest stops are from the phases' log lines.
+
+| `archive` | 0.7.0 | 0.8.0 |
+|---|---|---|
+| Peak writes a second, thousands | 116; 158; 158; 141 | 157; 156; 137; 178 |
+| Moves a second without load | 36,631; 43,244; 44,796; 41,145 | 46,658; 53,346; 48,367; 50,740 |
+| Moves a second under load | 19,464; 23,768; 26,482; 20,761 | 26,328; 27,787; 25,203; 26,515 |
+| Write p50 meanwhile, ms | 26.1; 9.5; 9.0; 13.0 | 10.4; 8.6; 9.7; 9.1 |
+| Write p99 meanwhile, ms | 131; 118; 83; 72 | 54; 99; 82; 76 |
+| Write p50 when stopped, ms | 8.4; 4.6; 5.1; 5.6 | 4.8; 6.0; 6.5; 5.8 |
+| Write p99 when stopped, ms | 51; 62; 69; 66 | 26; 23; 31; 26 |
+| Time to safe p50, ms | 29; 22; 21; 24 | 26; 18; 28; 22 |
+| The same under `kill -9`, ms | 49; 30; 36; 40 | 55; 33; 45; 36 |
+| Time to safe, slowest of 25, ms | 76; 56; 60; 47 | 49; 119; 187; 150 |
+| The same under `kill -9`, slowest of 15, ms | 126; 75; 80; 133 | 107; 92; 177; 137 |
+| Wait for the host, CPU-s | 106.5; 2.0; 1.7; 7.3 | 9.0; 1.5; 2.9; 1.4 |
+
+Two gains count: 17% more moves without load, and a write p99 when stopped of 26 ms instead of 64. Both also hold without the first run of 0.7.0, which had a noisy host. No loss counts.
+In three of four runs, the slowest stop without a fault took 119 to 187 ms, against at most 76 in 0.7.0. The ranges overlap, and it was not traced.
+
+### Jobs at 32611e98
+
+`scripts/measure-jobs --rows-mib 2000 --merge-wait 4`, three times each. **The first run of 0.7.0 exceeded a timeout of 170 s and printed nothing,** so it has two. The timeout was too tight: the other runs took 159 to 169 s.
+In those five no row was wrong, and no write failed. The runs of 0.7.0 waited 9.2 (the failed one), 14.4 and 2.5 CPU-seconds for the host, and those of 0.8.0 8.2, 8.6 and 5.2. CPU time includes the command.
+
+| Job | MiB/s: 0.7.0 | 0.8.0 | CPU-s/GiB: 0.7.0 | 0.8.0 | Write p99, ms: 0.7.0 | 0.8.0 |
+|---|---|---|---|---|---|---|
+| None | | | | | 4.8; 3.8 | 4.1; 4.3; 4.0 |
+| Import | 225; 199 | 225; 222; 204 | 50.4; 55.1 | 50.7; 49.5; 53.3 | | |
+| Full backup | 268; 262 | 254; 257; 254 | 20.1; 19.4 | 21.6; 20.2; 21.5 | 15.7; 15.4 | 15.1; 16.4; 15.8 |
+| Its verification | 1,092; 1,163 | 954; 1,188; 1,084 | 3.9; 3.7 | 4.5; 3.6; 4.1 | 9.5; 9.6 | 8.0; 7.9; 8.6 |
+| Backup after 0.1% changed | 1,841; 2,077 | 1,756; 1,946; 1,880 | 1.4; 1.3 | 1.4; 1.2; 1.3 | 9.4; 11.6 | 9.6; 8.6; 11.0 |
+| Backup after 2% | 1,849; 1,914 | 1,702; 1,953; 1,697 | 1.6; 1.5 | 2.1; 1.5; 1.7 | 10.0; 8.8 | 14.5; 11.0; 9.8 |
+| `verify --new` | 3,212; 3,386 | 2,704; 3,374; 3,200 | 1.1; 0.8 | 1.2; 0.8; 1.0 | 8.1; 5.8 | 8.4; 5.7; 6.7 |
+| Moving half of the chunks | 418; 469 | 392; 513; 439 | 61.8; 54.8 | 67.6; 52.0; 62.6 | 50.6; 45.8 | 172; 163; 156 |
+| Repair of a killed server | 240; 192 | 233; 266; 270 | 15.3; 25.0 | 25.6; 15.2; 17.9 | 16.8; 15.6 | 22.8; 17.8; 19.4 |
+| Restore | 471; 492 | 472; 441; 485 | 30.7; 28.2 | 31.1; 31.6; 29.2 | | |
+
+**Write p99 during moves rose from 46 to 51 ms to 156 to 172,** at about the same rate of moves. The longest write took 222, 223 and 225 ms, against 82 and 83. So constant a value suggests a timer or a backoff, but it was not traced.
+The other ranges that do not overlap are close, and rest on two runs of 0.7.0: a full backup is 4% slower with 9% more CPU time, and write p99 is 3 ms higher during a repair and 1.5 ms lower during a verification.
