@@ -16,3 +16,5 @@ The assertions on the deltas are unchanged, and a whole topology in a reply is n
 
 Tests that start a cluster ran only 2 to 20 times each, mostly on an overloaded machine. `JavaWritesTest` ran 200 times, and most tests with sockets but without a cluster over 100 times.
 A repetition within one cluster needs new command ids and keys, or it fails as a replay.
+
+**Review.** A second model read this replacement, the new step-downs of `SlowBackupServerTest` and the fixes of upload-1 and upload-2. Both tests keep their assertions and add one. It did not run those fixes on processes.
