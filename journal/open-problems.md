@@ -137,7 +137,13 @@ Since 0.4.0:
 
 Since 0.5.0, the fixes have [cost](measurements/releases.md#one-build-against-another) about a tenth of peak writes and a third of the moves of tiny chunks. In 0.6.0, before the log's second sync, that was 11% and 9%.
 
-Since 0.6.2, a full backup takes 45% more CPU time and a `SET` about half more, and write p99 is 2 ms higher without a job and up to 12 ms during one ([figures](../docs/performance.md#jobs)). `archive` was last compared with 0.6.2 [before most speed work](decisions/cost-of-explicit-history.md).
+Since 0.6.2, a full backup takes 45% more CPU time and a `SET` about half more, and write p99 is 2 ms higher without a job and up to 12 ms during one ([figures](measurements/releases.md#jobs-at-8d059ef5)).
+
+Since 0.7.0:
+
+- [Moves after backups](bugs/move-latency-after-backups.md) delay some writes by 200 ms.
+- After a router's stall, [more RESP writes fail](bugs/resp-at-full-size.md).
+- On `archive`, the slowest stop without a fault took 119 to 187 ms in three of four runs, against at most 76.
 Stops among 400 processes took about 1 s, against 0.2 s before nodes were verified, on another saturated machine. On one machine the two builds took 1.75 and 0.99 s, once each. The cause is unknown.
 
 Since 0.7.0, each of these fixes has a cost that was not timed: [two more syncs](decisions/manifest-tail.md) for each flush and compaction, a [confirmation](decisions/change-confirmation.md) in the freeze of a chunk with conditional writes, a log entry after each stop,
