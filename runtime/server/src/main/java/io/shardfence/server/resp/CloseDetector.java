@@ -218,6 +218,20 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
         }
     }
 
+    /**
+     * Notes that reading is off. A connection that needs a proof stops only for lack of memory. Its close then waits for this router,
+     * however briefly, so the input must give the proof.
+     */
+    void onReadingStopped() {
+        suspectClose();
+        if (needsProof()) {
+            if (!mayHideDelayedClose()) {
+                turnTrigger.run();
+            }
+            unreadCloseOffset = getCloseOffset();
+        }
+    }
+
     /** Starts the proof and the checks that are due. It must run after each turn, and whenever reading resumes. */
     void startChecks() {
         if (!caller.isProvisionallyAbandoned()) {

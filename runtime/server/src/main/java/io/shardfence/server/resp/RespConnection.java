@@ -289,7 +289,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     private void setReading(boolean isReading) {
         channel.config().setAutoRead(isReading);
         if (!isReading) {
-            closeDetector.suspectClose();
+            closeDetector.onReadingStopped();
             readAhead.onReadingStopped();
         }
     }

@@ -166,22 +166,36 @@ class CloseDetectorTest {
     }
 
     @Test
-    void withheldBytesProveAClientWhoseInputCannotBeRead() {
+    void withheldBytesProveAStreamAsOfTheTimeBeforeTheProbe() {
+        // From this round trip on, a stream alone is no proof.
+        connection.roundTripMs = 80;
+        String otherWrite = encodeCommand("SET", "other", "v".repeat(20_000));
+        connection.exchangeBytes("PING\n" + encodeCommand("SET", "contended", "v".repeat(20_000)));
+        connection.runLoop(2 * CloseDetector.MIN_INTERVAL_MS);
+        keyspace.logicalTime = 1;
+
+        StringBuilder output = new StringBuilder();
+        for (int index = 0; index < 150; index++) {
+            output.append(connection.exchangeBytes(otherWrite));
+            connection.runLoop(5);
+        }
+
+        assertThat(output).contains(OK);
+        assertThat(keyspace.abandonmentCount).isEqualTo(2);
+        assertThat(keyspace.abandonmentTime).isZero();
+    }
+
+    @Test
+    void pipelineThatMayNotReadAheadIsProvedByItsEmptySocket() {
         preventReadingAhead();
         StringBuilder output = new StringBuilder(connection.exchangeBytes("PING\n" + PIPELINE.repeat(20)));
         assertThat(keyspace.getPendingCount()).isZero();
-        keyspace.logicalTime = 1;
 
-        connection.runLoop(CloseDetector.MIN_INTERVAL_MS * 3 / 2);
-
-        assertThat(keyspace.getPendingCount()).isPositive();
-        assertThat(keyspace.abandonmentTime)
-                .as("the time from before the probe")
-                .isZero();
         for (int round = 0; round < 5; round++) {
-            output.append(connection.readReplies());
             connection.runLoop(PROOF_MS);
+            output.append(connection.readReplies());
         }
+
         assertThat(output).hasToString("+PONG\r\n" + OK.repeat(20 * COMMAND_COUNT));
     }
 
@@ -266,12 +280,12 @@ class CloseDetectorTest {
     void backlogInSlowStartIsNotConfirmedAfterReadingResumes() {
         connection.roundTripMs = 40;
         MemoryBudget.Account other = connection.budget.openAccount(() -> {}, () -> {});
-        other.addBytes(connection.budget.getLimitBytes() / 4);
+        other.addBytes(connection.budget.getLimitBytes() / 4 * 3);
         connection.sendBytes(PIPELINE.repeat(7));
         connection.runLoop(1);
         assertThat(connection.channel.config().isAutoRead()).isFalse();
         connection.runLoop(120);
-        other.addBytes(-connection.budget.getLimitBytes() / 4);
+        other.addBytes(-connection.budget.getLimitBytes() / 4 * 3);
 
         sendFlights(40, INITIAL_WINDOW_BYTES, 2, 4 << 20);
 
@@ -502,11 +516,11 @@ class CloseDetectorTest {
     @Test
     void slowStreamIsNoProofAfterReadingHasStopped() {
         MemoryBudget.Account other = connection.budget.openAccount(() -> {}, () -> {});
-        other.addBytes(connection.budget.getLimitBytes() / 4);
+        other.addBytes(connection.budget.getLimitBytes() / 4 * 3);
         connection.sendBytes(PIPELINE.repeat(7));
         connection.runLoop(LoopMonitor.MIN_LAG_MS);
         assertThat(connection.channel.config().isAutoRead()).isFalse();
-        other.addBytes(-connection.budget.getLimitBytes() / 4);
+        other.addBytes(-connection.budget.getLimitBytes() / 4 * 3);
 
         streamWrites(200);
 

@@ -3,7 +3,6 @@ package io.shardfence.server.resp;
 import static io.shardfence.server.resp.TestConnection.encodeCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shardfence.fakes.KnownBugs;
 import io.shardfence.transport.MemoryBudget;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -91,8 +90,28 @@ class DelayedCloseTest {
         connection.runLoop(LoopMonitor.MIN_LAG_MS / 2);
 
         assertThat(connection.channel.config().isAutoRead()).isFalse();
-        KnownBugs.expectFailure(
-                "routes-1", () -> assertThat(keyspace.getPendingCount()).isZero());
+        assertThat(keyspace.getPendingCount()).isZero();
+    }
+
+    /** Other connections take and free the memory in turn. The client's kernel delivers 2 MB whenever the router reads. */
+    @ParameterizedTest
+    @ValueSource(longs = {3, 7, 15, 40})
+    void backlogThatTheRouterReadsIntermittentlyIsNotConfirmed(long unreadMs) {
+        MemoryBudget.Account other = connection.budget.openAccount(() -> {}, () -> {});
+        long otherBytes = connection.budget.getLimitBytes() / 4 * 3;
+        keyspace.operationLimit = 10;
+
+        for (int pollIndex = 0; pollIndex < 30; pollIndex++) {
+            other.addBytes(otherBytes);
+            connection.sendBytes(RECEIVE_BUFFER);
+            connection.runLoop(unreadMs);
+            other.addBytes(-otherBytes);
+            while (!connection.channel.config().isAutoRead() && keyspace.getPendingCount() == 0) {
+                connection.runLoop(1);
+            }
+
+            assertThat(keyspace.getPendingCount()).isZero();
+        }
     }
 
     /** The same input from a live client, which sends on whenever the router reads. Only reading past the backlog shows that. */
