@@ -1,19 +1,19 @@
-# Moves after backups delay some writes by 200 ms
+# move-latency-after-backups: a Java client stalled for 130 ms at its first topology with a map
 
-**Open.** It is a regression since 0.7.0 that costs only time, and has no test.
+**Found by** a model timing 0.7.0 and 32611e98 alternately with `scripts/measure-jobs`. Write p99 during moves rose from 46 and 51 ms to 156, 163 and 172, but only if backups preceded the moves.
 
-**Found by** a model timing 0.7.0 and 32611e98 alternately with `scripts/measure-jobs`. Write p99 during moves rose from 46 and 51 ms to 156, 163 and 172. The slowest write took 222 to 225 ms instead of 82.
+**Trace.** The shards' entries showed freezes of 10 to 30 ms, and no stalled event loop on a server. In the client, the writes to all shards ended in the same 20 ms, so its own event loop had stalled.
+Samples of that thread showed `Topology.mergeFrom` in the static initializers of protobuf's descriptors, for 130 ms.
 
-**What is known.** These are single runs on one machine:
+**Cause.** Protobuf parses a map entry through its descriptor, and builds all descriptors at that first use. The first commit of a move makes the client fetch a topology. Since [known-5](known-5.md), that has a map of repositories
+after the first backup. 0.7.0 had the same stall through `join_ids`, in any cluster with an added node. It happens once in a JVM.
 
-| Build | `--jobs` | Slowest write, ms |
-|---|---|---|
-| d312d1da | `move`, with 500 and 2,000 MiB | 75; 63 |
-| d312d1da | `backup move`, with 2,000 and 600 MiB | 210; 239 |
-| da505b46, before the speed work | `backup move`, with 600 MiB | 224 |
+**Fix.** `ShardfenceClient` loads the descriptors before it starts its event loop.
 
-So it needs the preceding backups, or the changes of rows between them, and one of the fixes between 8c285cba and da505b46 causes it. The slow writes fall in the half second in which the moves commit. The constant 200 ms suggests a timer.
+**Rejected.** Repeated fields instead of the two maps have the same bytes, but the next map would bring the stall back. A background thread would run protobuf's cyclic initializers beside the event loop.
 
-**Wrong guess.** The routers' new refresh interval of 200 ms, which da505b46 does not have.
+**Cost.** The first `connect` of a JVM takes that much longer.
 
-**Next.** Bisect with `scripts/measure-jobs --rows-mib 600 --jobs backup move`, which takes 90 s. Timers of that length are `StateFlusher.BATCH_INTERVAL_MS`, `CopyReceiver.MAX_EARLY_WAIT_MS` and `StagingReporter.REPEAT_INTERVAL_MS`.
+**Wrong guesses.** The slowest write took about 200 ms in every run, which suggested one of four timers of that length. The confirmations of delete records and of changes were suspected too.
+
+**Test.** `ClientStartupTest`, which fails without the fix.

@@ -89,6 +89,9 @@ public final class ShardfenceClient implements AutoCloseable {
         this.password = password;
         this.file = file;
         this.timeoutMs = timeoutMs;
+        // The first topology with a map entry would load them on the event loop, and stall every request for over 100
+        // ms.
+        var unused = Topology.getDescriptor();
         runtime = EventLoopRuntime.createClient(
                 file, password, cause -> tracker.failRequests(Status.UNAVAILABLE, "the client failed: " + cause));
         client = runtime.callOnEventLoop(
