@@ -3,6 +3,9 @@
  *
  * A log is given by its origin. The group without a history has no decision, and any of its members may lead. Its messages can
  * arrive before their sender has heard of the receiver's history. Raft lets either log replace the other.
+ *
+ * A coordinator may also have been down since before the history began. The history lists its disk, whose log may nevertheless
+ * be of any founding. See journal/bugs/seed-399.md.
  */
 
 #include "checks.pml"
@@ -10,14 +13,18 @@
 #define NO_LOG 0
 #define FOUNDED_LOG 1
 #define OWN_LOG 2
+#define FIRST_ENTRY 3 /* every founding writes the same */
 
 mtype = {
   HistoryKeepsItsLog,
+  ExactlyFounderDisksCount,
   FormerMemberCatchesUp /* reachability goal */
 };
 mtype = {
   history_admits_founded_log, /* a replica with a history takes the appends of a leader without one */
-  member_keeps_founded_log    /* a member joins the history of a leader with the log that it has */
+  member_keeps_founded_log,   /* a member joins the history of a leader with the log that it has */
+  founder_discards_its_log,   /* a member becomes an empty replica although the history lists its disk */
+  any_member_resets_its_log   /* a member goes on counting although the history does not list its disk */
 };
 
 typedef NodeState {
@@ -25,6 +32,7 @@ typedef NodeState {
   bool hasHistory;
   bool wasMember;
   bool hasReturned;
+  bool hasListedDisk;
   byte historyPeers /* bit set: their last handshake has shown a history */
 }
 NodeState nodes[COORDINATORS];
@@ -46,7 +54,13 @@ inline FoundGroup(n) {
 inline CheckPeerHistory(n, peer) {
   printf("STEP CheckPeerHistory node=%d peer=%d\n", n, peer);
   nodes[n].historyPeers = nodes[n].historyPeers | BIT(peer);
-  nodes[n].log = (isMember(n) && !HAS_RACE(member_keeps_founded_log) -> NO_LOG : nodes[n].log)
+  if
+  :: isMember(n) && !HAS_RACE(member_keeps_founded_log) ->
+    nodes[n].log = ((nodes[n].hasListedDisk && !HAS_RACE(founder_discards_its_log)) || HAS_RACE(any_member_resets_its_log)
+      -> FIRST_ENTRY : NO_LOG);
+    check(ExactlyFounderDisksCount, nodes[n].hasListedDisk == (nodes[n].log != NO_LOG))
+  :: else
+  fi
 }
 
 #define knowsHistory(n) (nodes[n].hasHistory || nodes[n].historyPeers != 0)
@@ -63,7 +77,7 @@ inline JoinHistory(n) {
 }
 
 #define canCopyLog(n, leader) \
-  (nodes[leader].log != NO_LOG && admitsBatch(n, leader) && (nodes[n].hasHistory || !nodes[leader].hasHistory))
+  (nodes[leader].log != NO_LOG && nodes[leader].log != FIRST_ENTRY && admitsBatch(n, leader) && (nodes[n].hasHistory || !nodes[leader].hasHistory))
 inline CopyLog(n, leader) {
   printf("STEP CopyLog node=%d leader=%d\n", n, leader);
   nodes[n].log = nodes[leader].log;
@@ -81,11 +95,21 @@ inline ReturnOnOwnDisk(n) {
   nodes[n].historyPeers = 0
 }
 
+inline ReturnOnFounderDisk(n) {
+  printf("STEP ReturnOnFounderDisk node=%d\n", n);
+  nodes[n].log = FOUNDED_LOG;
+  nodes[n].hasHistory = false;
+  nodes[n].hasListedDisk = true;
+  nodes[n].hasReturned = true;
+  nodes[n].historyPeers = 0
+}
+
 proctype Coordinator(byte n) {
 end:
   do
   :: ACTION(canFoundGroup(n), FoundGroup(n))
   :: ACTION(!nodes[n].hasReturned, ReturnOnOwnDisk(n))
+  :: ACTION(!nodes[n].hasReturned && !nodes[n].hasHistory, ReturnOnFounderDisk(n))
   od
 }
 

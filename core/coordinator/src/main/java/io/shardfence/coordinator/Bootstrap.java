@@ -3,8 +3,11 @@ package io.shardfence.coordinator;
 import io.shardfence.protocol.Histories;
 import io.shardfence.protocol.NodeHistory;
 import io.shardfence.protocol.RecoveryAdvice;
+import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.Lane;
+import io.shardfence.protocol.wire.ClusterHistory;
+import io.shardfence.protocol.wire.ClusterSpec;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
@@ -13,6 +16,7 @@ import io.shardfence.protocol.wire.VerificationRequest;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,6 +55,26 @@ final class Bootstrap {
 
     boolean canDrawHistoryId() {
         return history.getId() == 0 && otherNodes.stream().allMatch(this::isEmpty);
+    }
+
+    /** Returns the disk ids that the empty coordinators, this one included, have last announced. */
+    List<Long> listFounderDiskIds() {
+        return Stream.concat(
+                        Stream.of(history.getHistory()),
+                        otherNodes.stream()
+                                .filter(Bootstrap::isCoordinator)
+                                .map(node -> history.getPeerStatus(node.getId()).getHistory()))
+                .filter(announced -> announced.getId() == 0)
+                .flatMap(announced -> announced.getFounderDiskIdsList().stream())
+                .toList();
+    }
+
+    /** Makes an empty coordinator a member of the history that {@code initialization}, the first command of its log, begins. */
+    void joinFirstHistory(ClusterSpec initialization) {
+        history.joinHistory(ClusterHistory.newBuilder()
+                .setId(Topologies.getHistoryId(initialization.getTopology()))
+                .addAllFounderDiskIds(initialization.getFounderDiskIdsList())
+                .build());
     }
 
     /** Connects to the nodes that block a bootstrap. One with a history may know none of these coordinators, or be emptied later. */

@@ -97,6 +97,9 @@ final class CoordinatorMachine implements StateMachine, LocalReplica {
                 proposal.callbacks().get(ordinal).accept(result);
             }
         }
+        if (first.getInitialize().getFounderDiskIdsCount() > 0) {
+            host.bootstrap().joinFirstHistory(first.getInitialize());
+        }
         announceTopology();
         if (leader != null) {
             leader.onEntryApplied();
@@ -169,7 +172,8 @@ final class CoordinatorMachine implements StateMachine, LocalReplica {
                 && replica.isLeader()
                 && initializationTerm != term
                 && host.bootstrap().canDrawHistoryId()) {
-            ClusterSpec.Builder spec = host.spec().toBuilder();
+            ClusterSpec.Builder spec = host.spec().toBuilder()
+                    .addAllFounderDiskIds(host.bootstrap().listFounderDiskIds());
             spec.getTopologyBuilder().setHistoryId(Histories.drawId(host.env().random()));
             spec.getTopologyBuilder()
                     .setClusterVersion(host.env().version().getReport().getMaxVersion());

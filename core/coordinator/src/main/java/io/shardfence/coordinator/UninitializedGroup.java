@@ -13,8 +13,11 @@ import io.shardfence.protocol.wire.CoordinatorEntry;
 import io.shardfence.protocol.wire.RaftBatch;
 import io.shardfence.protocol.wire.RaftMessage;
 import io.shardfence.protocol.wire.RaftRelay;
+import io.shardfence.raft.Replica;
 import io.shardfence.raft.host.RaftHost;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +36,7 @@ final class UninitializedGroup {
     private final RaftHost raftHost;
     private final Supplier<@Nullable LocalReplica> local;
     private final List<Integer> founders;
+    private boolean isResettingLog;
 
     UninitializedGroup(
             NodeHistory history, RaftHost raftHost, Supplier<@Nullable LocalReplica> local, List<Integer> founders) {
@@ -42,17 +46,33 @@ final class UninitializedGroup {
         this.founders = founders;
     }
 
+    /** Gives a disk without a log a new id, which is the random incarnation of this start. It must follow the replica's start. */
+    void identifyEmptyDisk(int node) {
+        Replica replica = Objects.requireNonNull(local.get()).getReplica();
+        if (replica.getLastLogIndex() == 0) {
+            history.setFounderDiskId(replica.getIncarnation(node));
+        }
+    }
+
     /**
-     * Makes a member of such a group join the history of {@code peer} if its own log begins that history, and an empty replica
-     * otherwise. Only a founder ends the group: a replaced coordinator that still runs must not prevent a recovery.
+     * Makes a member of such a group join the history of {@code peer} if its own log begins that history, or if the history
+     * began while the member ran on this disk. Any other disk may stand in for one with acknowledged entries, so it becomes an
+     * empty replica. Only a founder ends the group: a replaced coordinator that still runs must not prevent a recovery.
      */
     void checkPeerHistory(int peer) {
         ClusterHistory peerHistory = history.getPeerStatus(peer).getHistory();
-        if (peerHistory.getId() == 0 || !isMember()) {
+        if (peerHistory.getId() == 0 || !isMember() || isResettingLog) {
             return;
         }
         if (findLoggedHistoryId().equals(Optional.of(peerHistory.getId()))) {
             history.joinHistory(peerHistory);
+        } else if (!Collections.disjoint(
+                history.getHistory().getFounderDiskIdsList(), peerHistory.getFounderDiskIdsList())) {
+            // The later entries hold no decision, and may be of another founding. They must be gone before the history
+            // is saved.
+            isResettingLog = true;
+            raftHost.resetLog(Groups.COORDINATOR, () -> history.joinHistory(peerHistory));
+            raftHost.joinGroup(Groups.COORDINATOR, founders);
         } else if (founders.contains(peer)) {
             LOG.info(
                     "node {} has history {}, so this coordinator discards its log, which has begun none, and becomes an empty replica",

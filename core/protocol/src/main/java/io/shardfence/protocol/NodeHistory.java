@@ -55,6 +55,13 @@ public final class NodeHistory {
         }
     }
 
+    /** Announces the id of an empty coordinator's disk, durably, until the node joins a history. It does nothing on any other node. */
+    public void setFounderDiskId(long diskId) {
+        if (getId() == 0) {
+            saveHistory(ClusterHistory.newBuilder().addFounderDiskIds(diskId).build());
+        }
+    }
+
     /** As {@link #joinHistory}, for a new cluster's first topology, or one that data directory 7 or earlier has stored. */
     public void joinHistoryOf(Topology topology) {
         joinHistory(ClusterHistory.newBuilder()

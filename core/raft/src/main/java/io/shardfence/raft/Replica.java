@@ -148,6 +148,9 @@ public interface Replica {
     /** Makes {@link #getDurableAppliedIndex} reach the present applied index within about a second. */
     void requestStateFlush();
 
+    /** Runs {@code onDurable} once a restart would apply the entries that are committed now, without waiting for a leader. */
+    void saveCommitIndex(Runnable onDurable);
+
     /** Receives the result of {@link #confirmRead}. */
     interface ReadCallback {
         void onConfirmation(boolean confirmed);

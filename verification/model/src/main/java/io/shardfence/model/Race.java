@@ -211,6 +211,12 @@ public enum Race implements KnownRace {
             Bounds.MISSING_MOUNTS,
             "HistoryKeepsItsLog",
             "A coordinator joins a history with the log of another group."),
+    FOUNDER_DISCARDS_ITS_LOG(
+            Bounds.MISSING_MOUNTS,
+            "ExactlyFounderDisksCount",
+            "A founder that has missed the history counts as an empty disk."),
+    ANY_MEMBER_RESETS_ITS_LOG(
+            Bounds.MISSING_MOUNTS, "ExactlyFounderDisksCount", "The disk of another founding counts in a recovery."),
     UNVERIFIED_SERVER_SERVES(
             Bounds.LATER_NODES, "LaterNodeIsSilent", "A server answers clients before it is verified."),
     RESTART_VERIFIES_ITSELF(Bounds.LATER_NODES, "LaterNodeIsSilent", "A process begins as verified."),

@@ -3,7 +3,6 @@ package io.shardfence.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.fakes.FakeDisk;
-import io.shardfence.fakes.KnownBugs;
 import io.shardfence.raft.RaftOptions;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.RuleSet;
@@ -35,23 +34,48 @@ class FounderRestartTest {
 
     @Test
     void founderThatHasMissedTheHistoryRecoversBesideAnEmptyDisk() {
-        // The coordinators found their group, but begin no history until the last server has answered.
+        foundGroup();
+        beginHistoryWithoutFounder();
+
+        restartFounderBesideAnEmptyDisk();
+
+        assertCoordinatorsHaveRecovered();
+    }
+
+    /** The founder's real disk may have acknowledged entries that the third coordinator lacks. */
+    @Test
+    void diskOfAnotherFoundingCountsAsEmpty() {
+        foundGroup();
+        FakeDisk otherDisk = founder.getDisk().copy();
+        nodes.subList(0, 3).forEach(node -> node.replaceDisk(new FakeDisk(cluster.getScheduler())));
+        cluster.getScheduler().runFor(1_000);
+        nodes.subList(0, 3).forEach(SimulatedNode::startWithBootstrap);
+        cluster.getScheduler().runFor(OBSERVATION_MS);
+        beginHistoryWithoutFounder();
+        founder.replaceDisk(otherDisk);
+
+        restartFounderBesideAnEmptyDisk();
+
+        assertThat(cluster.findCoordinatorLeader()).isEmpty();
+        founder.getProcess().defer(founder.getRaftHost()::trustDisks);
+        nodes.get(1).getProcess().defer(nodes.get(1).getRaftHost()::trustDisks);
+        cluster.getScheduler().runFor(OBSERVATION_MS);
+        assertCoordinatorsHaveRecovered();
+    }
+
+    /** The coordinators found their group, but begin no history until the last server has answered. */
+    private void foundGroup() {
         nodes.subList(0, 5).forEach(SimulatedNode::start);
         cluster.getScheduler().runFor(OBSERVATION_MS);
+    }
+
+    private void beginHistoryWithoutFounder() {
         assertThat(nodes.subList(0, 3)).anyMatch(node -> node.getRaftHost().getLeaderCount() == 1);
         founder.getProcess().crash();
         nodes.get(5).start();
         cluster.getScheduler().runFor(OBSERVATION_MS);
         assertThat(founder.getHistory().getId()).isZero();
         assertThat(nodes.get(2).getHistory().getId()).isNotZero();
-
-        restartFounderBesideAnEmptyDisk();
-
-        KnownBugs.expectFailure("seed-399", this::assertCoordinatorsHaveRecovered);
-        founder.getProcess().defer(founder.getRaftHost()::trustDisks);
-        nodes.get(1).getProcess().defer(nodes.get(1).getRaftHost()::trustDisks);
-        cluster.getScheduler().runFor(OBSERVATION_MS);
-        assertCoordinatorsHaveRecovered();
     }
 
     private void restartFounderBesideAnEmptyDisk() {

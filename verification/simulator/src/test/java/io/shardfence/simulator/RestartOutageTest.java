@@ -4,7 +4,6 @@ import static io.shardfence.simulator.LostNodesScript.KEY_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.fakes.Commands;
-import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.ClusterSpec;
 import io.shardfence.protocol.wire.NodeInfo;
@@ -79,7 +78,6 @@ class RestartOutageTest extends OutageScenario {
 
         script.restartNodes(cluster.getAllNodes());
 
-        long rowCount = countReadableRows();
-        KnownBugs.expectFailure("relay-1", () -> assertThat(rowCount).isEqualTo(KEY_COUNT));
+        assertThat(countReadableRows()).as(this::describeNodes).isEqualTo(KEY_COUNT);
     }
 }

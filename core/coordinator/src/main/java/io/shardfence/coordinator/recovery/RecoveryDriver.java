@@ -46,7 +46,8 @@ public final class RecoveryDriver {
             Environment env,
             CoordinatorRules rules,
             ClusterSpec clusterFile,
-            Consumer<List<NodeInfo>> addressListener) {}
+            Consumer<List<NodeInfo>> addressListener,
+            Supplier<List<Long>> founderDiskIds) {}
 
     public RecoveryDriver(Host host, Replica replica, Supplier<@Nullable ClusterState> appliedState) {
         this.host = host;
@@ -112,6 +113,9 @@ public final class RecoveryDriver {
                 RecoveredTopology.planRecovery(done.result(), host.clusterFile(), own, env.random());
         if (planned instanceof Progress.Done<BeginRecovery.Builder> begin) {
             long historyId = begin.result().getHistory().getId();
+            begin.result()
+                    .getHistoryBuilder()
+                    .addAllFounderDiskIds(host.founderDiskIds().get());
             if (proposeStep(RecoveryStep.newBuilder()
                     .setHistoryId(historyId)
                     .setBegin(begin.result().setCaller(caller)))) {

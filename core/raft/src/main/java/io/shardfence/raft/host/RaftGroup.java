@@ -403,6 +403,11 @@ public final class RaftGroup implements SnapshotGroup, ElectionGroup {
     }
 
     @Override
+    public void saveCommitIndex(Runnable onDurable) {
+        saveState(onDurable);
+    }
+
+    @Override
     public boolean isMembershipCommitted() {
         return log.memberships.getLatest().getIndex() <= state.commitIndex;
     }

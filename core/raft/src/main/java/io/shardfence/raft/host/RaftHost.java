@@ -248,6 +248,20 @@ public final class RaftHost {
         }
     }
 
+    /**
+     * Replaces the replica of {@code group} by a founder's, which has only the first entry and the present term. The group's
+     * voters must never have changed, and its entries must hold nothing that is needed.
+     */
+    public void resetLog(int group, Runnable onDurable) {
+        RaftGroup former = replicas.get(group);
+        removeGroup(group);
+        RaftGroup replica = createGroup(group);
+        replica.bootstrap(former.getVoters());
+        replica.state.term = Math.max(replica.state.term, former.state.term);
+        replica.start();
+        replica.saveState(onDurable);
+    }
+
     /** Declares that a group of one voter can grow. It must precede {@link #start}. */
     public void setGrowthEvidence(GrowthEvidence evidence) {
         host.soleVoter.setEvidence(evidence);

@@ -197,4 +197,9 @@ public final class ScriptedReplica implements Replica {
 
     @Override
     public void requestStateFlush() {}
+
+    @Override
+    public void saveCommitIndex(Runnable onDurable) {
+        onDurable.run();
+    }
 }

@@ -41,6 +41,7 @@ public final class DataDirectory implements HistoryStore, AutoCloseable {
     private static final String LOCK_FILE = "lock";
     private static final String RECOVERED_ANCESTORS_KEY = "recovered_ancestor_ids";
     private static final String RESTORED_ANCESTORS_KEY = "restored_ancestor_ids";
+    private static final String FOUNDER_DISKS_KEY = "founder_disk_ids";
     static final String LOG_DIRECTORY = "log";
     static final String STATE_DIRECTORY = "state";
 
@@ -229,6 +230,7 @@ public final class DataDirectory implements HistoryStore, AutoCloseable {
                 .setWindowId(readId(identity, "window_id"))
                 .addAllRecoveredAncestorIds(readIds(identity, RECOVERED_ANCESTORS_KEY))
                 .addAllRestoredAncestorIds(readIds(identity, RESTORED_ANCESTORS_KEY))
+                .addAllFounderDiskIds(readIds(identity, FOUNDER_DISKS_KEY))
                 .build();
         // A migration that refuses the directory must leave it unchanged.
         if (!needsMigration()) {
@@ -266,7 +268,8 @@ public final class DataDirectory implements HistoryStore, AutoCloseable {
                         + Histories.formatId(newHistory.getParentId()) + "\nwindow_id="
                         + Histories.formatId(newHistory.getWindowId()) + "\n"
                         + formatIds(RECOVERED_ANCESTORS_KEY, newHistory.getRecoveredAncestorIdsList())
-                        + formatIds(RESTORED_ANCESTORS_KEY, newHistory.getRestoredAncestorIdsList()));
+                        + formatIds(RESTORED_ANCESTORS_KEY, newHistory.getRestoredAncestorIdsList())
+                        + formatIds(FOUNDER_DISKS_KEY, newHistory.getFounderDiskIdsList()));
     }
 
     /** The keys are optional, and release 0.7.0 ignores them, so they need no format of their own. */

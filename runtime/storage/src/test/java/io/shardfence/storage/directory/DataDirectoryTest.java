@@ -91,6 +91,7 @@ class DataDirectoryTest {
                 .addRecoveredAncestorIds(-2)
                 .addRecoveredAncestorIds(3)
                 .addRestoredAncestorIds(4)
+                .addFounderDiskIds(5)
                 .setWindowId(7)
                 .build();
         try (DataDirectory data = DataDirectory.open(file, node)) {
