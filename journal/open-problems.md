@@ -41,7 +41,7 @@ Figures are of 0.7.0 or its development builds, unless they name another version
 | Upgrades | At cluster version 8, a shard whose disks are all from before a move blocks `stop` until `upgrade finalize`, and no message says so. |
 | Commands | A live `export` of a range that has lost rows exits 75, although no repetition helps. The admin routes take a null `grace_ms`, `volume_snapshots` or `release_after_ms` for an absent one. |
 | Backup | Between a restore and the first backup after it, `--as-of` can [select](bugs/sequel-4.md) a backup that the restore has discarded, with exit code 0. |
-| Holds | By reading, a new leader whose clock is up to 10 s ahead [makes a hold seem older](bugs/fences-1.md), so a delayed `start` without `--stop-id` can release a later stop. `outcome` shows a start that its client rejected for a younger hold as OK. A start that will be refused can log a problem of a snapshot window. |
+| Holds | `outcome` shows a start that its client [rejected](bugs/fences-1.md) for a younger hold as OK. A start that will be refused can log a problem of a snapshot window. |
 | Backup | By reading, the guard of a backup's cut [counts](bugs/repository-2.md) the outgoing replica of a move in progress as a holder that remains. |
 | Users | Seen once each: `user rotate --password-file F` on a bind-mounted file rotates and then exits 1, without naming `F.*.pending`, which has the password. The option replaces a dangling symbolic link. |
 | Upgrades | No test fails if a new change lacks its gate. |

@@ -16,8 +16,7 @@ The leader takes the age at some moment of the read. If the order depends on tha
 | The difference of two cluster times as the age | A step of the clocks would make a new hold old, or an old one new. It remains the fallback for a leader of 0.7.0. |
 | **A monotonic age** | Chosen |
 
-**What is left.** A hold of an earlier term has the larger of its age in cluster time and the leader's own age. So a delay, a failover and a forward jump of the cluster time together can still release a later stop.
-That age could also be too low: see [fences-1](fences-1.md).
+**What is left.** For a hold of an earlier term, the leader knows only a lower bound of the age: see [fences-1](fences-1.md).
 A second plain `start` that begins after the later stop is no delayed one, and releases it.
 
 **Tests.** `AdminClientTest.delayedStartDoesNotNameAHoldThatIsYoungerThanItself`, `SnapshotSafetyTest.ageOfAHoldIgnoresAStepOfTheClocks`.

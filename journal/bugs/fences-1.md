@@ -13,10 +13,13 @@ The client also turns a start by name into a rejection (exit 3) if it has releas
 
 **What is left.**
 
-- A leader that has restarted since the stop, or has received it late, knows only a lower bound. With a skew it can still leave the hold. The start then exits 3, unless it has released an older hold of the same name; the output lists what remains.
+- A leader that has restarted since the stop, or has received it late, knows only a lower bound. It can then leave a hold that is only seconds older than the start. The start then exits 3, unless it has released an older hold of the same name; the output lists what remains.
 - `outcome ID` shows such a start as OK, with no released hold.
-- The age in cluster time still counts, so by reading a new leader whose clock is ahead makes a hold seem older, and a delayed start can release a later stop.
 
-**Tests.** `SnapshotSafetyTest.ageOfAHoldSurvivesTheLossOfALeaderWhoseClockIsAhead`, `AdminClientTest.startThatReleasesNothingIsRejectedIfAHoldOfItsNameRemains`.
+**Second fix.** The age in cluster time still counted, so a new leader whose clock was ahead made a hold seem older, and a delayed start could release a later stop. The leader now reports only monotonic lower bounds.
+Alone, that would refuse every start that waits through a restart of all coordinators. So the leader logs the age of a hold at 10 s, and whenever it has doubled: 14 entries for a day. 0.7.0 applies those entries alike.
+Subtracting the tolerated skew of 10 s was rejected, because a step of all clocks exceeds it.
+
+**Tests.** `SnapshotSafetyTest.ageOfAHoldSurvivesTheLossOfALeaderWhoseClockIsAhead`, `newLeaderWhoseClockIsAheadMakesNoHoldSeemOlder`, `halfOfTheAgeOfAHoldSurvivesARestartOfAllCoordinators`, `AdminClientTest.startThatReleasesNothingIsRejectedIfAHoldOfItsNameRemains`.
 
 **Cost.** One reading of the clock for each append at a follower, and a pass over the holds for each action of the coordinators.

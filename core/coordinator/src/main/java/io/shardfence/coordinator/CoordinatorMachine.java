@@ -64,6 +64,9 @@ final class CoordinatorMachine implements StateMachine, LocalReplica {
         this.store = store;
         this.replica = replica;
         state = ClusterState.restore(store, host.rules(), host.env().tracer());
+        if (state != null) {
+            holdReceipts.recordHolds(state, host.env().scheduler()::getNowMs);
+        }
         announceTopology();
     }
 
@@ -88,7 +91,7 @@ final class CoordinatorMachine implements StateMachine, LocalReplica {
         state.decisions.beginEntry(index, term, replica.getAppliedLeadershipId());
         for (int ordinal = 0; ordinal < entry.getActionsCount(); ordinal++) {
             ActionResult result = state.applyAction(index, term, entry, ordinal);
-            holdReceipts.onActionApplied(state.holds, entry.getActions(ordinal), replica, index);
+            holdReceipts.recordHolds(state, () -> replica.getReceiptTimeMs(index));
             if (entry.getActions(ordinal).getUnmatchedCoordinatorsCount() > 0) {
                 // After a restart it must refuse them before a leader has told it the commit index.
                 replica.requestStateFlush();

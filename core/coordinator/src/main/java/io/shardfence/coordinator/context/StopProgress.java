@@ -121,10 +121,10 @@ public final class StopProgress {
         if (proposalMs != null) {
             return 1_000 * (context.getNowMs() - proposalMs + 1);
         }
-        // An operator's hold is then from an earlier term, even if the cluster time has stood still since.
+        // An operator's hold is then from an earlier term. The cluster time is no lower bound, because it can jump ahead.
         long nowMs = context.getNowMs();
         long minAgeMs = Math.max(receipts.getMinAgeMs(hold.getStopId(), nowMs), hold.hasJob() ? 0 : nowMs - startMs);
-        return Math.max(context.getNowUs() - hold.getSinceUs(), 1_000 * minAgeMs);
+        return 1_000 * Math.max(minAgeMs, context.state().holds.getLoggedAgeMs(hold.getStopId()));
     }
 
     private boolean awaitsCleanup(Hold hold) {

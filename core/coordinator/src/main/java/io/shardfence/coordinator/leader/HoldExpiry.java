@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.leader;
 
+import io.shardfence.coordinator.context.HoldReceipts;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.context.Proposer;
 import io.shardfence.coordinator.state.CommandActions;
@@ -15,18 +16,22 @@ import java.util.Map;
 /**
  * Releases a hold after its {@code release_after_ms} with an ordinary start, which its owner and the audit log see.
  * The cluster time can jump forward, so the age is measured on the monotonic clock, and logged for later leaders.
+ * The age of any other hold is logged whenever it has doubled, so that a start can tell after a restart that the hold is older than itself.
  */
 final class HoldExpiry {
     private static final long LOG_INTERVAL_MS = 500;
+    private static final long FIRST_LOGGED_AGE_MS = 10_000;
 
     private final LeaderContext context;
     private final Proposer proposer;
+    private final HoldReceipts receipts;
     /** By stop id, the latest monotonic time at which the hold can have been placed. */
     private final Map<String, Long> startTimesMs = new LinkedHashMap<>();
 
     private boolean proposing;
 
-    HoldExpiry(LeaderContext context, Proposer proposer) {
+    HoldExpiry(LeaderContext context, Proposer proposer, HoldReceipts receipts) {
+        this.receipts = receipts;
         this.context = context;
         this.proposer = proposer;
     }
@@ -39,18 +44,19 @@ final class HoldExpiry {
         long nowMs = context.getNowMs();
         List<HoldAge> unloggedAges = new ArrayList<>();
         for (Hold hold : context.state().getHolds()) {
+            long loggedAgeMs = context.state().holds.getLoggedAgeMs(hold.getStopId());
             if (!hold.hasReleaseAfterMs()) {
+                long minAgeMs = receipts.getMinAgeMs(hold.getStopId(), nowMs);
+                if (minAgeMs >= Math.max(FIRST_LOGGED_AGE_MS, 2 * loggedAgeMs)) {
+                    unloggedAges.add(createAge(hold, minAgeMs));
+                }
                 continue;
             }
-            long loggedAgeMs = context.state().holds.getLoggedAgeMs(hold.getStopId());
             long ageMs = nowMs - startTimesMs.computeIfAbsent(hold.getStopId(), stopId -> nowMs - loggedAgeMs);
             if (ageMs >= hold.getReleaseAfterMs()) {
                 proposeIfIdle(createRelease(hold));
             } else if (ageMs - loggedAgeMs >= LOG_INTERVAL_MS) {
-                unloggedAges.add(HoldAge.newBuilder()
-                        .setStopId(hold.getStopId())
-                        .setAgeMs(ageMs)
-                        .build());
+                unloggedAges.add(createAge(hold, ageMs));
             }
         }
         if (!unloggedAges.isEmpty()) {
@@ -59,6 +65,10 @@ final class HoldExpiry {
                     .addAllHoldAges(unloggedAges)
                     .build());
         }
+    }
+
+    private static HoldAge createAge(Hold hold, long ageMs) {
+        return HoldAge.newBuilder().setStopId(hold.getStopId()).setAgeMs(ageMs).build();
     }
 
     private CoordinatorAction createRelease(Hold hold) {

@@ -151,7 +151,7 @@ public final class Leader implements StateListener {
         serverSettings = new ServerSettings(context.state());
         formationPermits = new FormationPermits(context);
 
-        holdExpiry = new HoldExpiry(context, proposer);
+        holdExpiry = new HoldExpiry(context, proposer, holdReceipts);
         windows = new SnapshotWindowDriver(context, proposer);
         repositoryJobs = new RepositoryJobs(context, proposer);
         stops = new StopProgress(context, holdReceipts);

@@ -139,6 +139,31 @@ class SnapshotSafetyTest {
         assertThat(ageMs).isBetween(readStartMs - stopEndMs, cluster.scheduler.getNowMs() - stopStartMs);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {8, 3_600})
+    void newLeaderWhoseClockIsAheadMakesNoHoldSeemOlder(int offsetSeconds) {
+        long stopStartMs = cluster.scheduler.getNowMs();
+        cluster.runSuccessfully(Commands.createStop(STOP_ID));
+        List.of(1, 2, 3).forEach(node -> cluster.setWallClockOffset(node, Duration.ofSeconds(offsetSeconds)));
+
+        cluster.crashCoordinator(cluster.findLeader());
+        cluster.waitUntil(() -> cluster.findLeader() != 0);
+
+        long ageMs = readHold().getAgeUs() / 1_000;
+        assertThat(ageMs).isLessThanOrEqualTo(cluster.scheduler.getNowMs() - stopStartMs);
+    }
+
+    @Test
+    void halfOfTheAgeOfAHoldSurvivesARestartOfAllCoordinators() {
+        cluster.runSuccessfully(Commands.createStop(STOP_ID));
+        cluster.scheduler.runFor(150_000);
+
+        cluster.restartCoordinators(cluster.copyDisks());
+        cluster.waitUntil(() -> cluster.findLeader() != 0);
+
+        assertThat(readHold().getAgeUs()).isBetween(75_000_000L, 150_000_000L);
+    }
+
     private void freezeChunksOfSilentShard() {
         cluster.shards.prepares = false;
         cluster.runSuccessfully(Commands.createReshard("job", "0%..100%", 1));
