@@ -139,7 +139,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "The disk of {{ $labels.instance }} is full, so it refuses writes."
+          summary: "The disk of {{ $labels.instance }} is full. A shard with two full disks refuses writes."
           runbook_url: docs/operating/runbooks.md#shardfencediskfull
       - alert: ShardfenceCertificateExpiring
         expr: min by (job, file) (shardfence_certificate_expiry_timestamp_seconds) - time() < 30 * 86400

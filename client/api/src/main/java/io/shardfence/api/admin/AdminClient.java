@@ -84,10 +84,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>{@code
  * try (AdminClient admin = AdminClient.connect(Path.of("cluster.yaml"))) {
- *     if (admin.stop("nightly-0107").getSafeToSnapshot()) {
+ *     boolean isSafe = admin.stop("nightly-0107").getSafeToSnapshot();
+ *     if (isSafe) {
  *         takeSnapshots();
  *     }
- *     admin.releaseStop("nightly-0107-start", "nightly-0107");
+ *     Outcome release = admin.releaseStop("nightly-0107-start", "nightly-0107").getOutcome();
+ *     if (!isSafe || release.getStatus() != OutcomeStatus.OUTCOME_STATUS_OK) {
+ *         discardSnapshots();
+ *     }
  * }
  * }</pre>
  */

@@ -61,7 +61,7 @@ import org.jspecify.annotations.Nullable;
  * threads: concurrent operations are batched.
  *
  * <p>Operations on one key are linearizable, and are retried through moves and failovers without ever applying a write
- * twice. The writes of one key take effect in the order of the calls, except through {@link #execute}. A failure completes the future
+ * twice. The writes of one key take effect in the order of the calls, except consecutive increments and calls of {@link #execute}. A failure completes the future
  * with a {@link ShardfenceException}. Cancelling or completing a write's own future, as {@code orTimeout} does, abandons the
  * write: it may still take effect, but not after a later write of its key.
  *

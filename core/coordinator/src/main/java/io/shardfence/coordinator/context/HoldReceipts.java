@@ -13,7 +13,8 @@ public final class HoldReceipts {
     public void recordHolds(ClusterState state, LongSupplier receiptTimeMs) {
         timesMsByStopId.keySet().removeIf(stopId -> !state.holds.hasHold(stopId));
         state.getHolds()
-                .forEach(hold -> timesMsByStopId.computeIfAbsent(hold.getStopId(), stopId -> receiptTimeMs.getAsLong()));
+                .forEach(
+                        hold -> timesMsByStopId.computeIfAbsent(hold.getStopId(), stopId -> receiptTimeMs.getAsLong()));
     }
 
     /** Returns a lower bound of the hold's age at the monotonic time {@code nowMs}. */

@@ -121,7 +121,8 @@ public final class StopProgress {
         if (proposalMs != null) {
             return 1_000 * (context.getNowMs() - proposalMs + 1);
         }
-        // An operator's hold is then from an earlier term. The cluster time is no lower bound, because it can jump ahead.
+        // An operator's hold is then from an earlier term. The cluster time is no lower bound, because it can jump
+        // ahead.
         long nowMs = context.getNowMs();
         long minAgeMs = Math.max(receipts.getMinAgeMs(hold.getStopId(), nowMs), hold.hasJob() ? 0 : nowMs - startMs);
         return 1_000 * Math.max(minAgeMs, context.state().holds.getLoggedAgeMs(hold.getStopId()));
