@@ -161,7 +161,7 @@ final class CoordinatorMachine implements StateMachine, LocalReplica {
                     new LeaderContext(host.env(), host.rules(), state, replica, host.reports(), host.liveness()),
                     host.prober(),
                     host.operationRates(),
-                    holdReceipts);
+                    holdReceipts, host.spec().getTopology());
             leader.start();
         } else {
             proposeInitialization();

@@ -59,9 +59,7 @@ class NodeConditionChecksTest {
 
         CheckReply check = checkRestart(host);
 
-        KnownBugs.expectFailure(
-                "recovery-6",
-                () -> assertThat(check.getOk()).as(check.getSummary()).isFalse());
+        assertThat(check.getOk()).as(check.getSummary()).isFalse();
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.leader;
 
+import io.shardfence.protocol.wire.Topology;
 import io.shardfence.coordinator.balance.Balancer;
 import io.shardfence.coordinator.balance.ChunkRepair;
 import io.shardfence.coordinator.balance.ChunkSplitter;
@@ -114,7 +115,7 @@ public final class Leader implements StateListener {
 
     /** The replica must have applied an entry of the term, so that its state includes every earlier decision. */
     public Leader(
-            LeaderContext context, HealthProber prober, OperationRates operationRates, HoldReceipts holdReceipts) {
+            LeaderContext context, HealthProber prober, OperationRates operationRates, HoldReceipts holdReceipts, Topology configuredTopology) {
         this.context = context;
         startTimeMs = context.getNowMs();
         proposer = new Proposer(context);
@@ -145,7 +146,7 @@ public final class Leader implements StateListener {
         balancer = new Balancer(context, opener, loads, keptCopies, chunkRepair);
         this.operationRates = operationRates;
         hotChunkMover = new HotChunkMover(context, opener, loads, operationRates);
-        topologyDriver = new TopologyDriver(context, proposer, replicaRepair, operationRates);
+        topologyDriver = new TopologyDriver(context, proposer, replicaRepair, operationRates, configuredTopology);
         splitter = new ChunkSplitter(context, proposer, operationRates);
         topologyPublisher = new TopologyPublisher(context);
         serverSettings = new ServerSettings(context.state());

@@ -1,5 +1,9 @@
 package io.shardfence.coordinator.placement;
 
+import io.shardfence.protocol.env.VersionRange;
+import io.shardfence.protocol.wire.ServerHeartbeat;
+import io.shardfence.protocol.wire.NodeAddress;
+import io.shardfence.protocol.NodeAddresses;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.context.OperationRates;
 import io.shardfence.coordinator.context.Proposer;
@@ -20,7 +24,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 
-/** Activates formed shards, starts, pauses, cancels and completes replica moves, and removes the nodes that have left. */
+/** Activates formed shards, starts, pauses, cancels and completes replica moves, removes the nodes that have left, and records changed addresses. */
 public final class TopologyDriver {
     private static final long MIN_INTERVAL_MS = 100;
     /** A run visits every shard, and each server stores each version whole, so a large cluster changes its topology less often. */
@@ -30,10 +34,12 @@ public final class TopologyDriver {
     private final Proposer proposer;
     private final ReplicaRepair repair;
     private final OperationRates rates;
+    private final Topology configuredTopology;
     private long nextRunMs = Long.MIN_VALUE;
     private boolean proposed;
 
-    public TopologyDriver(LeaderContext context, Proposer proposer, ReplicaRepair repair, OperationRates rates) {
+    public TopologyDriver(LeaderContext context, Proposer proposer, ReplicaRepair repair, OperationRates rates, Topology configuredTopology) {
+ this.configuredTopology = configuredTopology;
         this.context = context;
         this.proposer = proposer;
         this.repair = repair;
@@ -74,6 +80,7 @@ public final class TopologyDriver {
                 .filter(node -> context.liveness().isAlive(node)
                         || context.replica().getVoters().size() > 1)
                 .forEach(update::addStartedCoordinators);
+        update.addAllNodeAddresses(listChangedAddresses(topology));
         update.addAllDiskSizes(repair.planDiskSizes());
         if (isEmpty(update)) {
             update.addAllShards(repair.planChanges());
@@ -95,10 +102,26 @@ public final class TopologyDriver {
         }
     }
 
+    /**
+     * The node's cluster file and the leader's must agree. The node's alone may be that of a clone, and the leader's alone may be
+     * outdated, or name a proxy.
+     */
+    private List<NodeAddress> listChangedAddresses(Topology topology) {
+        if (Topologies.getClusterVersion(topology) < VersionRange.VERSION_9) {
+            return List.of();
+        }
+        return topology.getNodesList().stream()
+                .map(node -> context.liveness().getRecentHeartbeat(node.getId()))
+                .filter(ServerHeartbeat::hasChangedAddress)
+                .map(ServerHeartbeat::getChangedAddress)
+                .filter(address -> NodeAddresses.findChangedAddress(address.getNode(), configuredTopology, topology).equals(Optional.of(address)))
+                .toList();
+    }
+
     private static boolean isEmpty(UpdateTopology.Builder update) {
         return update.getShardsCount()
                         + update.getRemovedNodesCount()
-                        + update.getDiskSizesCount()
+                        + update.getDiskSizesCount() + update.getNodeAddressesCount()
                         + update.getStartedCoordinatorsCount()
                 == 0;
     }

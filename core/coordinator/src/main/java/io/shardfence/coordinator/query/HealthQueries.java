@@ -1,5 +1,7 @@
 package io.shardfence.coordinator.query;
 
+import io.shardfence.protocol.wire.ServerHeartbeat;
+import io.shardfence.protocol.NodeAddresses;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.context.PendingCuts;
 import io.shardfence.coordinator.context.QueryTask;
@@ -228,7 +230,10 @@ public record HealthQueries(LeaderContext context, HealthProber prober) {
 
     private QueryTask checkRestart(CanRestartDomainQuery query, Map<Integer, GroupHealth> probed) {
         NamedDomain domain = NamedDomain.selectDomain(query.getZone(), query.getHost());
-        List<NodeInfo> nodes = domain.listNodes(context.state().getTopology());
+        // The topology lacks a new address below cluster version 9, and while the leader's cluster file does.
+        List<NodeInfo> nodes = context.state().getTopology().getNodesList().stream()
+                .filter(node -> domain.contains(node) || domain.contains(applyReportedAddress(node)))
+                .toList();
         return nodes.isEmpty()
                 ? () -> AdminReply.newBuilder()
                         .setError(Outcomes.createNotFound("the cluster has no node in " + domain))
@@ -237,6 +242,13 @@ public record HealthQueries(LeaderContext context, HealthProber prober) {
                         domain + " (" + nodes.size() + (nodes.size() == 1 ? " node)" : " nodes)"),
                         probed,
                         AdminReply.newBuilder()::setCanRestartDomain);
+    }
+
+    private NodeInfo applyReportedAddress(NodeInfo node) {
+        ServerHeartbeat heartbeat = context.liveness().findLatestHeartbeat(node.getId());
+        return heartbeat != null && heartbeat.hasChangedAddress()
+                ? NodeAddresses.applyAddress(node.toBuilder(), heartbeat.getChangedAddress()).build()
+                : node;
     }
 
     private QueryTask checkQuorums(

@@ -1,5 +1,7 @@
 package io.shardfence.coordinator.state;
 
+import io.shardfence.protocol.wire.NodeAddress;
+import io.shardfence.protocol.NodeAddresses;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.ReplicaPlacement;
@@ -158,6 +160,11 @@ public final class Membership {
         topology.getNodesList().stream()
                 .filter(node -> !update.getRemovedNodesList().contains(node.getId()))
                 .forEach(next::addNodes);
+        for (NodeAddress address : update.getNodeAddressesList()) {
+            next.getNodesBuilderList().stream()
+                    .filter(node -> node.getId() == address.getNode())
+                    .forEach(node -> NodeAddresses.applyAddress(node, address));
+        }
         next.clearUnstartedCoordinators();
         topology.getUnstartedCoordinatorsList().stream()
                 .filter(node -> !update.getStartedCoordinatorsList().contains(node)

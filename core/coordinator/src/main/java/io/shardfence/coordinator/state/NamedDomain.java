@@ -13,11 +13,12 @@ public record NamedDomain(FailureDomain kind, String name) {
     }
 
     public List<NodeInfo> listNodes(Topology topology) {
-        String normalizedName = FailureDomain.normalizeName(name);
-        return topology.getNodesList().stream()
-                .filter(node -> !kind.getName(node).isEmpty()
-                        && FailureDomain.normalizeName(kind.getName(node)).equals(normalizedName))
-                .toList();
+        return topology.getNodesList().stream().filter(this::contains).toList();
+    }
+
+    public boolean contains(NodeInfo node) {
+        return !kind.getName(node).isEmpty()
+                && FailureDomain.normalizeName(kind.getName(node)).equals(FailureDomain.normalizeName(name));
     }
 
     @Override

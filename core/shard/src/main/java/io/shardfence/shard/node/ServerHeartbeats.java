@@ -1,5 +1,6 @@
 package io.shardfence.shard.node;
 
+import io.shardfence.protocol.NodeAddresses;
 import io.shardfence.protocol.LatencyRecorder;
 import io.shardfence.protocol.NodeHistory;
 import io.shardfence.protocol.Topologies;
@@ -34,6 +35,7 @@ final class ServerHeartbeats {
     private final CoordinatorLinks coordinatorLinks;
     private final TransferControl transferControl;
     private final Supplier<List<ShardView>> shardViews;
+    private final Topology configuredTopology;
     private final ReplicaSizes replicaSizes;
     private LatencyRecorder routerLatencies = new LatencyRecorder(LatencySource.LATENCY_SOURCE_ROUTER);
     private List<Integer> savedCoordinators = List.of();
@@ -46,7 +48,9 @@ final class ServerHeartbeats {
             NodeHistory history,
             CoordinatorLinks coordinatorLinks,
             TransferControl transferControl,
-            Supplier<List<ShardView>> shardViews) {
+            Supplier<List<ShardView>> shardViews,
+ Topology configuredTopology) {
+ this.configuredTopology = configuredTopology;
         this.server = server;
         this.raftHost = raftHost;
         this.history = history;
@@ -95,7 +99,9 @@ final class ServerHeartbeats {
                     .forEach(node -> server.send(
                             node, Lane.CONTROL, Envelope.newBuilder().setTokenRedemption(request)));
         }
-        coordinatorLinks.sendHeartbeat(ServerHeartbeat.newBuilder()
+        ServerHeartbeat.Builder heartbeat = ServerHeartbeat.newBuilder();
+        NodeAddresses.findChangedAddress(server.env().nodeId(), configuredTopology, getTopology()).ifPresent(heartbeat::setChangedAddress);
+        coordinatorLinks.sendHeartbeat(heartbeat
                 .setTopologyVersion(getTopology().getVersion())
                 .setTopologyLeadershipId(getTopology().getLeadershipId())
                 .setHistoryNumber(getTopology().getHistoryNumber())

@@ -119,7 +119,7 @@ public final class ServerNode implements Endpoint {
         recoveryResponder = new RecoveryResponder(server, shards, history, verification, raftHost.getShutdownTokens());
         stateStore.setCorruptionListener(range -> shards.onCorruption(range, raftHost));
         heartbeats =
-                new ServerHeartbeats(server, raftHost, history, coordinatorLinks, transferControl, this::getShardViews);
+                new ServerHeartbeats(server, raftHost, history, coordinatorLinks, transferControl, this::getShardViews, seed);
         markerKeeper = new MarkerKeeper(
                 server.env(),
                 markerStore,
