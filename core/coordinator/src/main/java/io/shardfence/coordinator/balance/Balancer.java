@@ -1,6 +1,5 @@
 package io.shardfence.coordinator.balance;
 
-import io.shardfence.coordinator.context.DailySchedule;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.context.TimeSlice;
 import io.shardfence.coordinator.move.KeptCopies;
@@ -75,8 +74,7 @@ public final class Balancer {
     }
 
     public boolean isWindowOpen() {
-        return DailySchedule.isOpen(
-                context.state().getSettings().getSchedule(), context.clock().getWallTimeUs());
+        return context.isWindowOpen();
     }
 
     public void openMoves(boolean fillsEverySlot) {

@@ -70,6 +70,10 @@ public record LeaderContext(
         return clock.getNowUs();
     }
 
+    public boolean isWindowOpen() {
+        return DailySchedule.isOpen(state.getSettings().getSchedule(), clock.getWallTimeUs());
+    }
+
     public void hitProbe(CoordinatorProbe probe) {
         env.tracer().hitProbe(probe);
     }

@@ -53,13 +53,14 @@ final class ReplicaPlan {
     private final Backlog backlog;
     private double @Nullable [] weights;
     private boolean hasQueuedChange;
+    private boolean awaitsWindow;
 
     /** What a plan depends on, apart from the sizes of the shards and the room on the disks. */
     record Inputs(
             long topologyVersion,
             ServerStates servers,
             List<Integer> ledShards,
-            Map<Integer, Integer> unreachableServersByShard) {}
+            Map<Integer, Integer> unreachableServersByShard, boolean allowsEvennessMoves) {}
 
     /**
      * What a plan leaves to the next one.
@@ -139,6 +140,11 @@ final class ReplicaPlan {
         return hasQueuedChange || !backlog.targetsByShard().isEmpty();
     }
 
+    /** Returns whether a move for evenness waits for a daily window. */
+    boolean awaitsWindow() {
+        return awaitsWindow;
+    }
+
     List<String> getBlockers() {
         return planner.getBlockers();
     }
@@ -172,13 +178,15 @@ final class ReplicaPlan {
             ShardInfo shard = snapshot.topology().getShards(draft.getId());
             if (!shard.hasPlannedMove() && !draft.hasPlannedMove()) {
                 backlog.targetsByShard().put(draft.getId(), draft.getTargetReplicasList());
-                if (!hasQueuedRepair && isDue(shard, draft, hasNewDraft || idleMs < SHRINK_TIMEOUT_MS)) {
+                if (!inputs.allowsEvennessMoves() && !planner.improvesSpread(shard, draft)) {
+                    awaitsWindow = true;
+                } else if (!hasQueuedRepair && isDue(shard, draft, hasNewDraft || idleMs < SHRINK_TIMEOUT_MS)) {
                     dueShards.add(shard.getId());
                     beginDraft(shard, draft);
                 }
             }
         }
-        if (changes.isEmpty() && !hasQueuedChange && !hasNewDraft && idleMs >= DiskSpace.RECLAIM_DELAY_MS) {
+        if (changes.isEmpty() && !hasQueuedChange && !awaitsWindow && !hasNewDraft && idleMs >= DiskSpace.RECLAIM_DELAY_MS) {
             drafts.forEach(draft -> backlog.fullServers().addAll(listFullServers(draft)));
             hasQueuedChange = !drafts.isEmpty();
             backlog.targetsByShard().clear();

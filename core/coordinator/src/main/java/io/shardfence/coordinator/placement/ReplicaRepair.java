@@ -158,6 +158,8 @@ public final class ReplicaRepair {
         }
         if (isWithheld(plan)) {
             work.add("optional moves of replicas or leaders wait for " + WaitReasons.HOLDS);
+        } else if (plan.awaitsWindow()) {
+            work.add("optional replica moves wait for the next daily window");
         } else if (changes.isEmpty() && plan.hasDeferredChange()) {
             work.add("further replica moves wait for "
                     + (shardCount == 0 && context.state().holds.isHeld()
@@ -254,6 +256,7 @@ public final class ReplicaRepair {
 
     private boolean isActive() {
         return context.state().holds.isHeld()
+                || (finishedPlan != null && finishedPlan.awaitsWindow())
                 || context.state().copies.hasBalancerCopy()
                 || context.state().getMapVersion() != mapVersion
                 || listChangingShards().anyMatch(ShardInfo::getRebalancing);
@@ -385,6 +388,13 @@ public final class ReplicaRepair {
         List<Integer> ledShards = context.reports().listLedShards(topology.getShardsCount());
         ServerStates servers = ServerStates.classifyServers(context, topology);
         return new ReplicaPlan.Inputs(
-                topology.getVersion(), servers, ledShards, unreachableReplicas.selectServersByShard(servers));
+                topology.getVersion(), servers, ledShards, unreachableReplicas.selectServersByShard(servers), allowsEvennessMoves());
+    }
+
+    /** A filling disk does not wait for a daily window, because an added server may be its only relief. */
+    private boolean allowsEvennessMoves() {
+        return context.isWindowOpen()
+                || context.state().getTopology().getNodesList().stream()
+                        .anyMatch(node -> context.liveness().isAlive(node.getId()) && loads.getDiskSpace().getExcessBytes(node.getId()) > 0);
     }
 }

@@ -28,7 +28,11 @@ class PlacementTimersTest {
     @ValueSource(booleans = {false, true})
     void moveThatGetsNoRoomIsGivenUpForOneThatFits(boolean changesLeaders) {
         CoordinatorCluster cluster = FullClusters.createCluster(3, 4, 1, 0.4);
-        closeDailyWindows(cluster);
+        // The rules keep every chunk on its shard.
+        for (int shard = 0; shard < 4; shard++) {
+            cluster.runSuccessfully(Commands.createReshard("pin-" + shard, 25 * shard + "%.." + 25 * (shard + 1) + "%", shard));
+            cluster.waitUntilCommitted("pin-" + shard);
+        }
         IntStream.range(0, CHUNKS_PER_SHARD).forEach(chunk -> cluster.shards.bytesByChunk.put(chunk, 4 * CHUNK_BYTES));
         int addedServer = FIRST_SERVER + 3;
         // Shard 0 would fit there once it had shrunk to its share.
