@@ -161,7 +161,8 @@ final class CoordinatorMachine implements StateMachine, LocalReplica {
                     new LeaderContext(host.env(), host.rules(), state, replica, host.reports(), host.liveness()),
                     host.prober(),
                     host.operationRates(),
-                    holdReceipts, host.spec().getTopology());
+                    holdReceipts,
+                    host.spec().getTopology());
             leader.start();
         } else {
             proposeInitialization();

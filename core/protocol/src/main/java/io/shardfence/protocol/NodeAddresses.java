@@ -12,7 +12,8 @@ public final class NodeAddresses {
     /** Returns the address of {@code nodeId} in {@code configured}, if {@code topology} lists that node at another one. */
     public static Optional<NodeAddress> findChangedAddress(int nodeId, Topology configured, Topology topology) {
         return findAddress(nodeId, configured)
-                .filter(address -> !findAddress(nodeId, topology).orElse(address).equals(address));
+                .filter(address ->
+                        !findAddress(nodeId, topology).orElse(address).equals(address));
     }
 
     public static NodeInfo.Builder applyAddress(NodeInfo.Builder node, NodeAddress address) {

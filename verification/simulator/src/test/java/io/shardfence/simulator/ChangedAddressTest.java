@@ -29,7 +29,8 @@ class ChangedAddressTest {
     void everyNodeLearnsTheNewAddressesAndLaterTheOriginalOnes() {
         startCluster();
         ClusterSpec originalFile = cluster.getClusterFile();
-        ClusterSpec editedFile = editClusterFile(node -> node.setHost("new-" + node.getHost()).setHttpPort(9001));
+        ClusterSpec editedFile =
+                editClusterFile(node -> node.setHost("new-" + node.getHost()).setHttpPort(9001));
 
         for (ClusterSpec file : List.of(editedFile, originalFile)) {
             restartNodes(cluster.getAllNodes(), file);
@@ -48,7 +49,9 @@ class ChangedAddressTest {
         restartNodes(List.of(cluster.getNode(FIRST_SERVER)), moveFirstServer("clone.invalid"));
         assertThat(cluster.getTopology().getNodesList()).isEqualTo(originalNodes);
         restartNodes(
-                cluster.getAllNodes().stream().filter(SimulatedNode::isCoordinator).toList(),
+                cluster.getAllNodes().stream()
+                        .filter(SimulatedNode::isCoordinator)
+                        .toList(),
                 moveFirstServer("proxy.invalid"));
 
         assertThat(cluster.getTopology().getNodesList()).isEqualTo(originalNodes);

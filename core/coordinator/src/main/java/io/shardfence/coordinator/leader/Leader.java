@@ -1,6 +1,5 @@
 package io.shardfence.coordinator.leader;
 
-import io.shardfence.protocol.wire.Topology;
 import io.shardfence.coordinator.balance.Balancer;
 import io.shardfence.coordinator.balance.ChunkRepair;
 import io.shardfence.coordinator.balance.ChunkSplitter;
@@ -59,6 +58,7 @@ import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.ShardReport;
 import io.shardfence.protocol.wire.ShardStatus;
 import io.shardfence.protocol.wire.TokenRedemption;
+import io.shardfence.protocol.wire.Topology;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -115,7 +115,11 @@ public final class Leader implements StateListener {
 
     /** The replica must have applied an entry of the term, so that its state includes every earlier decision. */
     public Leader(
-            LeaderContext context, HealthProber prober, OperationRates operationRates, HoldReceipts holdReceipts, Topology configuredTopology) {
+            LeaderContext context,
+            HealthProber prober,
+            OperationRates operationRates,
+            HoldReceipts holdReceipts,
+            Topology configuredTopology) {
         this.context = context;
         startTimeMs = context.getNowMs();
         proposer = new Proposer(context);

@@ -60,7 +60,8 @@ final class ReplicaPlan {
             long topologyVersion,
             ServerStates servers,
             List<Integer> ledShards,
-            Map<Integer, Integer> unreachableServersByShard, boolean allowsEvennessMoves) {}
+            Map<Integer, Integer> unreachableServersByShard,
+            boolean allowsEvennessMoves) {}
 
     /**
      * What a plan leaves to the next one.
@@ -186,7 +187,11 @@ final class ReplicaPlan {
                 }
             }
         }
-        if (changes.isEmpty() && !hasQueuedChange && !awaitsWindow && !hasNewDraft && idleMs >= DiskSpace.RECLAIM_DELAY_MS) {
+        if (changes.isEmpty()
+                && !hasQueuedChange
+                && !awaitsWindow
+                && !hasNewDraft
+                && idleMs >= DiskSpace.RECLAIM_DELAY_MS) {
             drafts.forEach(draft -> backlog.fullServers().addAll(listFullServers(draft)));
             hasQueuedChange = !drafts.isEmpty();
             backlog.targetsByShard().clear();

@@ -388,13 +388,18 @@ public final class ReplicaRepair {
         List<Integer> ledShards = context.reports().listLedShards(topology.getShardsCount());
         ServerStates servers = ServerStates.classifyServers(context, topology);
         return new ReplicaPlan.Inputs(
-                topology.getVersion(), servers, ledShards, unreachableReplicas.selectServersByShard(servers), allowsEvennessMoves());
+                topology.getVersion(),
+                servers,
+                ledShards,
+                unreachableReplicas.selectServersByShard(servers),
+                allowsEvennessMoves());
     }
 
     /** A filling disk does not wait for a daily window, because an added server may be its only relief. */
     private boolean allowsEvennessMoves() {
         return context.isWindowOpen()
                 || context.state().getTopology().getNodesList().stream()
-                        .anyMatch(node -> context.liveness().isAlive(node.getId()) && loads.getDiskSpace().getExcessBytes(node.getId()) > 0);
+                        .anyMatch(node -> context.liveness().isAlive(node.getId())
+                                && loads.getDiskSpace().getExcessBytes(node.getId()) > 0);
     }
 }

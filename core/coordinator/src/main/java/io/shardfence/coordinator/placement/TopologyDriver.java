@@ -1,19 +1,19 @@
 package io.shardfence.coordinator.placement;
 
-import io.shardfence.protocol.env.VersionRange;
-import io.shardfence.protocol.wire.ServerHeartbeat;
-import io.shardfence.protocol.wire.NodeAddress;
-import io.shardfence.protocol.NodeAddresses;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.context.OperationRates;
 import io.shardfence.coordinator.context.Proposer;
 import io.shardfence.coordinator.context.ServerStates;
 import io.shardfence.coordinator.state.Membership;
+import io.shardfence.protocol.NodeAddresses;
 import io.shardfence.protocol.Topologies;
+import io.shardfence.protocol.env.VersionRange;
 import io.shardfence.protocol.wire.CoordinatorAction;
 import io.shardfence.protocol.wire.GroupHealth;
+import io.shardfence.protocol.wire.NodeAddress;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
+import io.shardfence.protocol.wire.ServerHeartbeat;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.ShardStatus;
 import io.shardfence.protocol.wire.Topology;
@@ -38,8 +38,13 @@ public final class TopologyDriver {
     private long nextRunMs = Long.MIN_VALUE;
     private boolean proposed;
 
-    public TopologyDriver(LeaderContext context, Proposer proposer, ReplicaRepair repair, OperationRates rates, Topology configuredTopology) {
- this.configuredTopology = configuredTopology;
+    public TopologyDriver(
+            LeaderContext context,
+            Proposer proposer,
+            ReplicaRepair repair,
+            OperationRates rates,
+            Topology configuredTopology) {
+        this.configuredTopology = configuredTopology;
         this.context = context;
         this.proposer = proposer;
         this.repair = repair;
@@ -114,14 +119,16 @@ public final class TopologyDriver {
                 .map(node -> context.liveness().getRecentHeartbeat(node.getId()))
                 .filter(ServerHeartbeat::hasChangedAddress)
                 .map(ServerHeartbeat::getChangedAddress)
-                .filter(address -> NodeAddresses.findChangedAddress(address.getNode(), configuredTopology, topology).equals(Optional.of(address)))
+                .filter(address -> NodeAddresses.findChangedAddress(address.getNode(), configuredTopology, topology)
+                        .equals(Optional.of(address)))
                 .toList();
     }
 
     private static boolean isEmpty(UpdateTopology.Builder update) {
         return update.getShardsCount()
                         + update.getRemovedNodesCount()
-                        + update.getDiskSizesCount() + update.getNodeAddressesCount()
+                        + update.getDiskSizesCount()
+                        + update.getNodeAddressesCount()
                         + update.getStartedCoordinatorsCount()
                 == 0;
     }

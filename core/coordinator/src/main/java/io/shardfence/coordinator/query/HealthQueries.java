@@ -1,7 +1,5 @@
 package io.shardfence.coordinator.query;
 
-import io.shardfence.protocol.wire.ServerHeartbeat;
-import io.shardfence.protocol.NodeAddresses;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.context.PendingCuts;
 import io.shardfence.coordinator.context.QueryTask;
@@ -12,6 +10,7 @@ import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.coordinator.state.Membership;
 import io.shardfence.coordinator.state.NamedDomain;
 import io.shardfence.protocol.Groups;
+import io.shardfence.protocol.NodeAddresses;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.wire.AdminReply;
@@ -24,6 +23,7 @@ import io.shardfence.protocol.wire.MemberHealth;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.ReplicaState;
+import io.shardfence.protocol.wire.ServerHeartbeat;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.ShardStatus;
 import io.shardfence.protocol.wire.Topology;
@@ -247,7 +247,8 @@ public record HealthQueries(LeaderContext context, HealthProber prober) {
     private NodeInfo applyReportedAddress(NodeInfo node) {
         ServerHeartbeat heartbeat = context.liveness().findLatestHeartbeat(node.getId());
         return heartbeat != null && heartbeat.hasChangedAddress()
-                ? NodeAddresses.applyAddress(node.toBuilder(), heartbeat.getChangedAddress()).build()
+                ? NodeAddresses.applyAddress(node.toBuilder(), heartbeat.getChangedAddress())
+                        .build()
                 : node;
     }
 

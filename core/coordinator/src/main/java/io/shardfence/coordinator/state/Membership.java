@@ -1,8 +1,7 @@
 package io.shardfence.coordinator.state;
 
-import io.shardfence.protocol.wire.NodeAddress;
-import io.shardfence.protocol.NodeAddresses;
 import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.NodeAddresses;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.ReplicaPlacement;
 import io.shardfence.protocol.Topologies;
@@ -11,6 +10,7 @@ import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.CoordinatorCheckpoint;
 import io.shardfence.protocol.wire.Decision;
 import io.shardfence.protocol.wire.LegacyPlacement;
+import io.shardfence.protocol.wire.NodeAddress;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.Outcome;

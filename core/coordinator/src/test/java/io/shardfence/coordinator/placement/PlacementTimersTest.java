@@ -30,7 +30,8 @@ class PlacementTimersTest {
         CoordinatorCluster cluster = FullClusters.createCluster(3, 4, 1, 0.4);
         // The rules keep every chunk on its shard.
         for (int shard = 0; shard < 4; shard++) {
-            cluster.runSuccessfully(Commands.createReshard("pin-" + shard, 25 * shard + "%.." + 25 * (shard + 1) + "%", shard));
+            cluster.runSuccessfully(
+                    Commands.createReshard("pin-" + shard, 25 * shard + "%.." + 25 * (shard + 1) + "%", shard));
             cluster.waitUntilCommitted("pin-" + shard);
         }
         IntStream.range(0, CHUNKS_PER_SHARD).forEach(chunk -> cluster.shards.bytesByChunk.put(chunk, 4 * CHUNK_BYTES));

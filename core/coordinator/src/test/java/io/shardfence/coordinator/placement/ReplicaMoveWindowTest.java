@@ -1,6 +1,5 @@
 package io.shardfence.coordinator.placement;
 
-import io.shardfence.protocol.wire.NodeInfo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.coordinator.fixture.CoordinatorCluster;
@@ -9,6 +8,7 @@ import io.shardfence.coordinator.fixture.Specs;
 import io.shardfence.fakes.Commands;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.DailyWindows;
+import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.Settings;
 import org.junit.jupiter.api.Test;
@@ -46,7 +46,9 @@ class ReplicaMoveWindowTest {
 
         addServerBeforeWindow(
                 cluster,
-                Specs.createNode(ADDED_SERVER, NodeRole.NODE_ROLE_SERVER).toBuilder().setZone("third-zone").build());
+                Specs.createNode(ADDED_SERVER, NodeRole.NODE_ROLE_SERVER).toBuilder()
+                        .setZone("third-zone")
+                        .build());
 
         assertThat(cluster.countReplicas(ADDED_SERVER)).isEqualTo(4);
     }
@@ -56,7 +58,8 @@ class ReplicaMoveWindowTest {
         cluster.runSuccessfully(Commands.createSettingsUpdate(
                 "windows",
                 Settings.newBuilder().setSchedule(DailyWindows.newBuilder().addWindows("08:10-09:00"))));
-        cluster.runSuccessfully(Commands.createNodeChange("add", ChangeNodeCommand.newBuilder().setNode(server)));
+        cluster.runSuccessfully(
+                Commands.createNodeChange("add", ChangeNodeCommand.newBuilder().setNode(server)));
         cluster.scheduler.runFor(120_000);
     }
 }

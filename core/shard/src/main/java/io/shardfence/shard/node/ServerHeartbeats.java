@@ -1,7 +1,7 @@
 package io.shardfence.shard.node;
 
-import io.shardfence.protocol.NodeAddresses;
 import io.shardfence.protocol.LatencyRecorder;
+import io.shardfence.protocol.NodeAddresses;
 import io.shardfence.protocol.NodeHistory;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.env.DiskUsage;
@@ -49,8 +49,8 @@ final class ServerHeartbeats {
             CoordinatorLinks coordinatorLinks,
             TransferControl transferControl,
             Supplier<List<ShardView>> shardViews,
- Topology configuredTopology) {
- this.configuredTopology = configuredTopology;
+            Topology configuredTopology) {
+        this.configuredTopology = configuredTopology;
         this.server = server;
         this.raftHost = raftHost;
         this.history = history;
@@ -100,7 +100,8 @@ final class ServerHeartbeats {
                             node, Lane.CONTROL, Envelope.newBuilder().setTokenRedemption(request)));
         }
         ServerHeartbeat.Builder heartbeat = ServerHeartbeat.newBuilder();
-        NodeAddresses.findChangedAddress(server.env().nodeId(), configuredTopology, getTopology()).ifPresent(heartbeat::setChangedAddress);
+        NodeAddresses.findChangedAddress(server.env().nodeId(), configuredTopology, getTopology())
+                .ifPresent(heartbeat::setChangedAddress);
         coordinatorLinks.sendHeartbeat(heartbeat
                 .setTopologyVersion(getTopology().getVersion())
                 .setTopologyLeadershipId(getTopology().getLeadershipId())

@@ -118,8 +118,8 @@ public final class ServerNode implements Endpoint {
         jobWorker = new JobWorker(server, shardMessages::findServingShard);
         recoveryResponder = new RecoveryResponder(server, shards, history, verification, raftHost.getShutdownTokens());
         stateStore.setCorruptionListener(range -> shards.onCorruption(range, raftHost));
-        heartbeats =
-                new ServerHeartbeats(server, raftHost, history, coordinatorLinks, transferControl, this::getShardViews, seed);
+        heartbeats = new ServerHeartbeats(
+                server, raftHost, history, coordinatorLinks, transferControl, this::getShardViews, seed);
         markerKeeper = new MarkerKeeper(
                 server.env(),
                 markerStore,

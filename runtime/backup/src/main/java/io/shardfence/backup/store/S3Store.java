@@ -3,18 +3,25 @@ package io.shardfence.backup.store;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.wire.RepositoryAccess;
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.ConnectException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.regions.Region;
@@ -26,15 +33,25 @@ import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+import software.amazon.awssdk.services.s3.model.PutObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Error;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.utils.Md5Utils;
 
 /** The objects under one prefix of a bucket. */
 final class S3Store implements ObjectStore {
+    private static final int BAD_REQUEST = 400;
     private static final int NOT_FOUND = 404;
     private static final int PRECONDITION_FAILED = 412;
     private static final int RANGE_NOT_SATISFIABLE = 416;
+
+    /** The refusals of credentials that have status 400. */
+    private static final Set<String> TOKEN_CODES = Set.of("ExpiredToken", "InvalidToken");
+
+    /** A smaller body fits into the socket's buffer, so its write succeeds and the response is read. */
+    private static final int MIN_PROBED_BODY_BYTES = 16 << 10;
+
+    private static final String PROBE_SUFFIX = ".probe";
 
     /** As many as one check of files uses at once. The JDK keeps 5, and each further request would open a connection. */
     private static final int MAX_IDLE_CONNECTION_COUNT = 64;
@@ -43,6 +60,7 @@ final class S3Store implements ObjectStore {
         System.getProperties().putIfAbsent("http.maxConnections", Integer.toString(MAX_IDLE_CONNECTION_COUNT));
     }
 
+    private final RepositoryAccess access;
     private final S3Client client;
     private final S3Retries retries;
     private final String bucket;
@@ -54,13 +72,19 @@ final class S3Store implements ObjectStore {
                 (access.getLocation() + "/").substring(S3_SCHEME.length()).split("/", 2);
         bucket = components[0];
         prefix = components[1];
+        this.access = access;
+        client = createClient(access, /* chunksBodies= */ true);
+    }
+
+    private static S3Client createClient(RepositoryAccess access, boolean chunksBodies) {
         S3ClientBuilder builder = S3Client.builder()
                 .region(Region.of(access.getS3Region()))
                 // Many S3 servers refuse the SDK's trailing checksums, and all check Content-MD5.
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 // HttpURLConnection drops the error document of a refusal that precedes the body, and repeats the
                 // request at once.
-                .serviceConfiguration(configuration -> configuration.expectContinueEnabled(false))
+                .serviceConfiguration(configuration ->
+                        configuration.expectContinueEnabled(false).chunkedEncodingEnabled(chunksBodies))
                 .addPlugin(LegacyMd5Plugin.create())
                 .overrideConfiguration(overrides -> overrides
                         .addExecutionInterceptor(new ResponseCheck())
@@ -77,7 +101,7 @@ final class S3Store implements ObjectStore {
                                     access.getS3SecretAccessKey(),
                                     access.getS3SessionToken())));
         }
-        client = builder.build();
+        return builder.build();
     }
 
     @Override
@@ -224,12 +248,57 @@ final class S3Store implements ObjectStore {
 
     private void putObject(String name, ByteString contents, @Nullable String ifNoneMatch) throws IOException {
         String md5 = Md5Utils.md5AsBase64(contents.newInput());
-        retries.sendRequest(() -> client.putObject(
+        retries.sendRequest(() -> {
+            try {
+                return sendPut(client, name, contents, md5, ifNoneMatch);
+            } catch (SdkClientException e) {
+                throw contents.size() >= MIN_PROBED_BODY_BYTES && mayBeEarlyRefusal(e)
+                        ? probeRefusal(name, md5).orElse(e)
+                        : e;
+            }
+        });
+    }
+
+    private PutObjectResponse sendPut(
+            S3Client sender, String name, ByteString contents, String md5, @Nullable String ifNoneMatch) {
+        return sender.putObject(
                 request -> request.bucket(bucket)
                         .key(prefix + name)
                         .contentMD5(md5)
                         .ifNoneMatch(ifNoneMatch),
-                RequestBody.fromContentProvider(contents::newInput, contents.size(), "application/octet-stream")));
+                RequestBody.fromContentProvider(contents::newInput, contents.size(), "application/octet-stream"));
+    }
+
+    /** A server that is silent or unreachable has refused nothing, and a probe would only double the wait. */
+    private static boolean mayBeEarlyRefusal(SdkClientException failure) {
+        Throwable cause = Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause)
+                .reduce(failure, (outer, inner) -> inner);
+        return cause instanceof IOException
+                && !(cause instanceof InterruptedIOException || cause instanceof ConnectException);
+    }
+
+    /**
+     * HttpURLConnection reads no response once the write of a body has failed, so this asks again with a body of one byte. That does
+     * not match {@code md5}, so a server that permits the write answers with status 400, and stores nothing. In case it does not check,
+     * the probe has a key of its own.
+     */
+    private Optional<SdkException> probeRefusal(String name, String md5) {
+        // A chunked body takes several writes, of which the second could fail too.
+        try (S3Client probeClient = createClient(access, /* chunksBodies= */ false)) {
+            sendPut(probeClient, name + PROBE_SUFFIX, ByteString.copyFrom(new byte[1]), md5, null);
+        } catch (SdkException e) {
+            return Optional.of(e)
+                    .filter(failure -> failure instanceof S3Exception refusal
+                            && (refusal.statusCode() != BAD_REQUEST
+                                    || TOKEN_CODES.contains(String.valueOf(
+                                            refusal.awsErrorDetails().errorCode()))));
+        }
+        try {
+            client.deleteObject(request -> request.bucket(bucket).key(prefix + name + PROBE_SUFFIX));
+        } catch (SdkException e) {
+            // The write can succeed without the permission to delete, and no manifest names the probe.
+        }
+        return Optional.empty();
     }
 
     private IOException createFailure(String action, String name, SdkException cause) {

@@ -111,8 +111,9 @@ final class S3Stub implements AutoCloseable {
                 if (headers.containsKey("If-None-Match") && objects.containsKey(key)) {
                     return formatError(412, "PreconditionFailed");
                 }
-                // The body is one signed chunk.
-                objects.put(key, body.split("\r\n", -1)[1]);
+                // A chunked body is one signed chunk.
+                objects.put(
+                        key, headers.containsKey("x-amz-decoded-content-length") ? body.split("\r\n", -1)[1] : body);
                 return formatResponse(200, "");
             }
             case "DELETE" -> {
