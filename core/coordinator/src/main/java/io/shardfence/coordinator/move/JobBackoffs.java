@@ -8,6 +8,9 @@ public record JobBackoffs(LeaderContext context) {
     /** With the job's id. The record's number counts the timeouts, and its start is the latest. */
     private static final String CUTOVER_RECORD_PREFIX = "cutover-timeouts-";
 
+    /** The same, for the timeouts that no fault explains. */
+    private static final String UNEXPLAINED_RECORD_PREFIX = "unexplained-timeouts-";
+
     private static final String STALL_RECORD_PREFIX = "stalled-job-";
     /** One timeout is usually a fault that has passed. */
     private static final int MIN_CUTOVER_TIMEOUT_COUNT = 2;
@@ -23,18 +26,29 @@ public record JobBackoffs(LeaderContext context) {
     }
 
     void recordCutoverTimeout(String job) {
+        incrementRecord(CUTOVER_RECORD_PREFIX + job);
+    }
+
+    /** Returns the number of such timeouts of {@code job}. See {@link CutoverLimit}. */
+    long recordUnexplainedTimeout(String job) {
+        return incrementRecord(UNEXPLAINED_RECORD_PREFIX + job);
+    }
+
+    private long incrementRecord(String id) {
         DriverRecords timers = context.timers();
-        String id = CUTOVER_RECORD_PREFIX + job;
-        timers.putRecord(timers.editRecord(id)
-                .setStartMs(timers.getClockMs())
-                .setNumber(timers.startRecord(id).getNumber() + 1));
+        long count = timers.startRecord(id).getNumber() + 1;
+        timers.putRecord(timers.editRecord(id).setStartMs(timers.getClockMs()).setNumber(count));
+        return count;
     }
 
     public void removeRecordsOfEndedJobs() {
         context.timers()
-                .removeRecords(record -> record.getId().startsWith(CUTOVER_RECORD_PREFIX)
-                        && context.state().jobs.findActive(record.getId().substring(CUTOVER_RECORD_PREFIX.length()))
-                                == null);
+                .removeRecords(record -> isOfEndedJob(record.getId(), CUTOVER_RECORD_PREFIX)
+                        || isOfEndedJob(record.getId(), UNEXPLAINED_RECORD_PREFIX));
+    }
+
+    private boolean isOfEndedJob(String recordId, String prefix) {
+        return recordId.startsWith(prefix) && context.state().jobs.findActive(recordId.substring(prefix.length())) == null;
     }
 
     public boolean delaysCutover(String job) {

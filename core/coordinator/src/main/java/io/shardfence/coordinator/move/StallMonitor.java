@@ -96,6 +96,12 @@ public final class StallMonitor {
                 }
                 if (frozen && copy.isReshard()) {
                     new JobBackoffs(context).recordCutoverTimeout(copy.getJob());
+                    // A change of leader voids the receipts, so it explains the timeout.
+                    if (tracked.job != null
+                            && tracked.stage.isBefore(MoveStage.DECIDING)
+                            && context.getNowMs() - tracked.lastProgressMs >= MAX_FROZEN_MS) {
+                        new CutoverLimit(context, proposer).onTimeout(tracked.job, MAX_FROZEN_MS);
+                    }
                 } else if (tracked.job != null && tracked.job.opener.getFreeSlotCount() <= 0) {
                     new JobBackoffs(context).recordStall(copy.getJob());
                 }

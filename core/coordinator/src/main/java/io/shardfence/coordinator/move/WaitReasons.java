@@ -91,6 +91,10 @@ public final class WaitReasons {
         return "a replica of shard " + shard + " that is absent or being rebuilt";
     }
 
+    static boolean isFault(CopyWaitReason reason) {
+        return getSeverity(reason) > getSeverity(CopyWaitReason.COPY_WAIT_REASON_HOT_ROWS);
+    }
+
     private static int getSeverity(CopyWaitReason reason) {
         return switch (reason) {
             case COPY_WAIT_REASON_RECIPIENT_DISK_FULL, COPY_WAIT_REASON_DONOR_REPLICAS_DIFFER -> 4;

@@ -264,6 +264,9 @@ final class JobActions {
         } else {
             List.copyOf(state.copies.getJobCopies(job.getId())).forEach(state.copies::remove);
         }
+        if (action.hasJobFailure()) {
+            job.job = job.job.toBuilder().setFailure(action.getJobFailure()).build();
+        }
         endJob(job, JobState.JOB_STATE_ABORTED);
         state.timeline.addEvent("abort", job.getId());
         return abortedCount;

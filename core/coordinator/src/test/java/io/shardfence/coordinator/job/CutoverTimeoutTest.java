@@ -4,7 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.coordinator.fixture.CoordinatorCluster;
 import io.shardfence.fakes.Commands;
-import io.shardfence.fakes.KnownBugs;
+import io.shardfence.protocol.wire.CopyWaitReason;
+import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.JobState;
 import java.util.HashSet;
 import java.util.Set;
@@ -27,13 +28,28 @@ class CutoverTimeoutTest {
     }
 
     @Test
-    void reshardEndsAlthoughEveryCutoverNeedsSevenSeconds() {
+    void reshardIsAbortedWithItsCauseIfEveryCutoverNeedsSevenSeconds() {
         runReshard(7_000);
-        assertThat(frozenMoveIds).isNotEmpty();
-        JobState state = cluster.getJob("job").getState();
 
-        KnownBugs.expectFailure(
-                "cutover-1", () -> assertThat(state).isIn(JobState.JOB_STATE_COMMITTED, JobState.JOB_STATE_ABORTED));
+        Job job = cluster.getJob("job");
+        assertThat(job.getState()).isEqualTo(JobState.JOB_STATE_ABORTED);
+        assertThat(job.getFailure().getReason())
+                .contains("cutover took over 5 s in 10 attempts", "1 of 1 copies still waited for the shards 1.");
+        assertThat(frozenMoveIds).hasSize(10);
+        assertThat(cluster.shards.getFrozenMoves(0)).isEmpty();
+        assertThat(cluster.getChunkCounts()).containsExactly(1, 1);
+    }
+
+    @Test
+    void reshardOutlastsAFaultThatItsDonorReports() {
+        cluster.shards.donorLineEditor =
+                (copy, line) -> line.setWaitReason(CopyWaitReason.COPY_WAIT_REASON_RECIPIENT_UNREACHABLE);
+
+        runReshard(7_000);
+
+        assertThat(frozenMoveIds).hasSizeGreaterThan(10);
+        cluster.shards.prepares = true;
+        cluster.waitUntilCommitted("job");
     }
 
     private void runReshard(long prepareDelayMs) {
