@@ -34,4 +34,22 @@ On three real servers with 12 shards, a paused backup got 68 s of overwrites and
 **Cost.** The links keep files that compaction has replaced. As for rebuilds, the store deletes checkpoints that would take a third of its spare space, and makes none on a disk that is short of it. The cut is then only in memory again.
 The writer thread waits for one small flush, and lists the store's files once for each checkpoint. Neither was measured on a large store.
 
-**Limits.** A cut is still lost if two of its replicas are rebuilt or replaced, or restart within its first minute. `node can-restart` still waits, because a heartbeat does not say whether a cut is saved. Servers of 0.7.0 report no cuts, so the restarts of that upgrade are not protected.
+**Third fix: a lost cut is found at once.** Two crashes in a cut's first minute were thought to cost only that minute. But the leader learnt of the loss only when that shard's upload began, which can be hours later, and then discarded all uploads.
+`LostCutDetector` now compares the queued shards with the heartbeats, 256 shards a second. If too few replicas list the cut, it asks the others, because one that has yet to apply the cut does not list it either. Their refusals make the job take a new cut.
+It needs cluster version 9, and a leadership of over 2 s.
+
+To save every cut at once was built and rejected. Three servers with 30 shards and 20 MB took five full backups under about 300 writes a second, on an overloaded machine, in alternating runs:
+
+| The cut is saved | CPU time of the servers | Bytes that they wrote |
+|---|---|---|
+| After 60 s, so never | 21.4, 22.2, 21.8 s | 246, 281, 273 MB |
+| At the next tick | 48.1, 42.1, 48.4 s | 341, 307, 319 MB |
+
+Every backup would pay that, and a crash before the checkpoint is complete would still lose the cut.
+
+**Tests.** In `LostCutTest`, two servers that share only queued shards crash, or lose their disks. The backup takes a new cut and is exact, and after the crashes it ends within a minute. Without the fix it went on with its first cut for the 120 s of the observation.
+
+**Open: two rebuilt replicas lose the cut,** however old it is. A rebuilt replica has only the present rows, so one holder is left. Its upload would be unconfirmed, and the backup not intact. The job prefers a new cut, which costs all uploads so far.
+`LostCutTest.backupKeepsItsUploadsIfTwoReplicasOfAShardAreRebuilt` is expected to fail. A fix would have to send the saved cut with the rebuild, after a second replica has confirmed it. That was not built.
+
+**Limits.** `node can-restart` still waits, because a heartbeat does not say whether a cut is saved. Servers of 0.7.0 report no cuts, so the restarts of that upgrade are not protected.

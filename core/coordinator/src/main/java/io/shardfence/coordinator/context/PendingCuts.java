@@ -30,9 +30,7 @@ public final class PendingCuts {
         if (Collections.disjoint(replicas, servers)) {
             return Optional.empty();
         }
-        int requiredCount = Math.min(
-                REQUIRED_REPLICA_COUNT,
-                context.state().getTopology().getShards(shard).getTargetReplicasCount());
+        int requiredCount = getRequiredCount(context, shard);
         return context.state().jobs.listRepositoryJobs().stream()
                 .filter(job -> findPendingCut(job.getRepositoryJob(), shard)
                         .map(cut -> replicas.stream()
@@ -47,6 +45,13 @@ public final class PendingCuts {
                                         < requiredCount)
                         .isPresent())
                 .findFirst();
+    }
+
+    /** Returns how many replicas of {@code shard} must have a cut for its upload. */
+    public static int getRequiredCount(LeaderContext context, int shard) {
+        return Math.min(
+                REQUIRED_REPLICA_COUNT,
+                context.state().getTopology().getShards(shard).getTargetReplicasCount());
     }
 
     /** Returns true until a heartbeat of {@code server} lacks {@code cut}, or its replicas are to be rebuilt. */

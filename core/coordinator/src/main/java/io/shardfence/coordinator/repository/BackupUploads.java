@@ -52,6 +52,13 @@ final class BackupUploads {
                         .ifPresent(server -> queue.continueShard(shard, server)),
                 () -> items.startItems(shard -> queue.addShard(shard, listUploaders(shard)), queue::startIdleServers));
         scope.scheduleAction(STALL_CHECK_INTERVAL_MS, this::failIfStalled);
+        new LostCutDetector(
+                        scope, state.getBackupId(), cutIndexes, queue::isQueued, shard -> takeNewCut(shard, "replicas were restarted, moved or rebuilt"))
+                .start();
+    }
+
+    private void takeNewCut(int shard, String reason) {
+        driver.takeNewCut(state, "no two replicas of shard " + shard + " still have its cut (" + reason + ")");
     }
 
     private void failIfStalled() {
@@ -120,9 +127,7 @@ final class BackupUploads {
                         if (failures.stream()
                                 .allMatch(failure -> RemoteWork.lacksCut(failure)
                                         || failure.getCode() != ResultCode.RESULT_CODE_OK)) {
-                            driver.takeNewCut(
-                                    state,
-                                    "no two replicas of shard " + shard + " still have its cut (" + reason + ")");
+                            takeNewCut(shard, reason);
                         } else {
                             driver.failJob(
                                     Outcomes.createRetryable("no replica could upload shard " + shard + ": " + reason));

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * record has the servers, their failures and the timers, so the next leader polls the same server and continues the timeouts.
  */
 final class RemoteWork {
-    private static final long CALL_TIMEOUT_MS = 1_500;
+    static final long CALL_TIMEOUT_MS = 1_500;
+
     private static final long SILENCE_TIMEOUT_MS = 5_000;
 
     /** For a replica that answers that it cannot upload yet. */

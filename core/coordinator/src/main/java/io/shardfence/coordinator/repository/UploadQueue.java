@@ -2,6 +2,7 @@ package io.shardfence.coordinator.repository;
 
 import io.shardfence.protocol.env.BackupWorkers;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ final class UploadQueue {
     private final Starter starter;
     private final Map<Integer, Server> serversById = new TreeMap<>();
     private final Map<Integer, Server> serversByShard = new TreeMap<>();
+    private final BitSet addedShards = new BitSet();
 
     interface Starter {
         void startUpload(int shard, int server);
@@ -44,6 +46,7 @@ final class UploadQueue {
 
     /** {@code servers} must not be empty. The first one is preferred, and starts at once if it can. */
     void addShard(int shard, List<Integer> servers) {
+        addedShards.set(shard);
         for (int id : servers) {
             Server server = serversById.computeIfAbsent(id, Server::new);
             (id == servers.get(0) ? server.preferredShards : server.otherShards).add(shard);
@@ -55,6 +58,11 @@ final class UploadQueue {
     /** Must follow the last {@link #addShard}. */
     void startIdleServers() {
         serversById.values().forEach(server -> startShards(server, server.otherShards));
+    }
+
+    /** Returns whether {@code shard} was added, and its upload has not started. */
+    boolean isQueued(int shard) {
+        return addedShards.get(shard) && !serversByShard.containsKey(shard);
     }
 
     void finishShard(int shard) {
