@@ -1,6 +1,6 @@
 # known-29: a shard with two running replicas stops when both commit witnesses fail
 
-**Open.** On five machines, no safe fix keeps the promise about power cuts.
+**Open.** No safe fix keeps the other promises, in any layout.
 
 **Found by** a model that checked the project's known limits on real processes.
 
@@ -24,11 +24,29 @@ The argument is about machines, so it includes coordinators that run on them.
 So a protocol keeps at most two of the three, whatever it does while C is down. This one gives up history 1. In it three of five machines are down, and the outage ends when any of them returns.
 In history 2 four of five run, the outage would end only with A, and `recover --trust-disks` would be a guess. `CommitWitnessTest.resumesWithALongDeadVoterAfterAPowerCutThatAnotherVoterDoesNotSurvive` keeps history 2.
 
+### With further machines
+
+Let K be all other machines, such as coordinators of their own or more servers. A and B could record on K that they go on without V and W. But they cannot tell a power loss of V and W from a cut link, and B and C cannot tell whether K is down.
+
+| | History 1 | History 2 | History 3 |
+|---|---|---|---|
+| At t | V and W lose power. | A, B and K lose power. | V and W are cut off from A, B and K. |
+| Then | A client writes x. | B and C start. | A client writes x. A, B and K lose power. C starts, and B on the copy. Both reach V and W. |
+| Required | A and B acknowledge x, with any help from K. | B and C serve. That is the promise that reads and writes need no coordinator quorum. It is no cold start, because V and W verify them. | No read misses an acknowledged x. Only one disk is old. |
+
+A, B and K cannot tell 3 from 1, so x is acknowledged. B and C cannot tell 3 from 2. Neither can V and W, which in both hear nothing from t until B and C start. So they serve, without x.
+
+Here the price of a fix is lower than on five machines: a restarted replica beside a long-dead one would wait for the coordinators. It would still make the shards' recovery depend on them, which the design rules out.
+`WitnessOutageTest.longDeadReplicaAndARestartedOneServeWithoutTheCoordinators` keeps this history 2.
+
+### Options
+
 | Option | Gives up |
 |---|---|
 | Beside a revoked voter, the other two commit without a witness | Safety. It is the race `survivors-skip-witness` of `commit_witnesses.pml`. |
 | Drop the witnesses while a voter is revoked, as first proposed | History 2, even if B has not restarted: a revoked replica that returns needs both peers. Also the report of two old disks. A silent voter is revoked only after 2 minutes, and its repair begins after one. |
 | Log that A and B are a quorum, and that the witnesses replace neither for the other | History 2, but only if B has restarted. It is the least that a fix costs. Not built. |
+| Log the dropping of the witnesses with the coordinators, and ask them in each recovery that rests on witnesses beside a revoked voter | The second history 2. With coordinators on the five machines it fixes nothing if two of them are on C, V and W. Not built. |
 | A third witness on a sixth machine | Nothing of the three, but the same bug then takes three witnesses, and a power cut in history 2 needs all three back. Not built. |
 
 Witnesses that fail 5 s apart are replaced or dropped in time (`CommitWitnessFaultTest`).

@@ -57,7 +57,8 @@ class LostCutTest implements SlowWorkers.Behavior {
                 simulation,
                 repository.createRequest(
                         JOB,
-                        BeginRepositoryJobCommand.newBuilder().setBackup(BackupSpec.newBuilder().setMaxPauseMs(200)),
+                        BeginRepositoryJobCommand.newBuilder()
+                                .setBackup(BackupSpec.newBuilder().setMaxPauseMs(200)),
                         30_000),
                 30_000);
         waitForJob(job -> job.getStage().equals("uploading"));
@@ -126,7 +127,8 @@ class LostCutTest implements SlowWorkers.Behavior {
     }
 
     private Job waitForJob(Predicate<Job> condition) {
-        simulation.waitWhile(() -> Optional.of(simulation.readJob(JOB)).filter(condition.negate()).map(Job::toString));
+        simulation.waitWhile(() ->
+                Optional.of(simulation.readJob(JOB)).filter(condition.negate()).map(Job::toString));
         return simulation.readJob(JOB);
     }
 }

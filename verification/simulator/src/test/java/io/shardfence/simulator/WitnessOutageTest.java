@@ -45,6 +45,23 @@ class WitnessOutageTest extends OutageScenario {
         assertThat(countReadableRows()).isEqualTo(KEY_COUNT);
     }
 
+    /** History 2 of journal/bugs/known-29.md, which a fix of that bug would give up. Only four of the five servers run. */
+    @Test
+    void longDeadReplicaAndARestartedOneServeWithoutTheCoordinators() {
+        replicas.get(2).getProcess().powerOff();
+        cluster.getScheduler().runFor(8_000);
+        script.writeAllKeys();
+
+        NodeFaults.powerOff(cluster.getAllNodes().stream()
+                .filter(node -> node.isCoordinator() || replicas.subList(0, 2).contains(node))
+                .toList());
+        cluster.getScheduler().runFor(1_000);
+        replicas.subList(1, 3).forEach(SimulatedNode::start);
+
+        script.writeAllKeysWithCachedRoutes();
+        assertThat(cluster.findShardLeader(0)).get().isIn(replicas.subList(1, 3));
+    }
+
     @Test
     void shardResumesWithoutOneMachineAfterAPowerCutDuringAReplicaMove() {
         pauseReplicaMove();

@@ -5,13 +5,13 @@ import io.shardfence.coordinator.context.Proposer;
 import io.shardfence.coordinator.state.CommandActions;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.Topologies;
+import io.shardfence.protocol.env.VersionRange;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CoordinatorAction;
 import java.util.Collection;
 import java.util.List;
-import java.util.stream.IntStream;
-import io.shardfence.protocol.env.VersionRange;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Aborts a reshard whose cutover keeps timing out without a fault. Each attempt freezes all copies again, so it needs as long as the
@@ -53,13 +53,18 @@ record CutoverLimit(LeaderContext context, Proposer proposer) {
                 .filter(tracked -> tracked.donor.receipt == null || tracked.recipient.receipt == null)
                 .toList();
         int[] lateShards = unprepared.stream()
-                .mapToInt(tracked -> tracked.donor.receipt == null ? tracked.copy.getDonor() : tracked.copy.getRecipient())
+                .mapToInt(tracked ->
+                        tracked.donor.receipt == null ? tracked.copy.getDonor() : tracked.copy.getRecipient())
                 .distinct()
                 .sorted()
                 .toArray();
-        return "its cutover took over " + timeoutMs / 1_000 + " s in " + MAX_TIMEOUT_COUNT + " attempts. In the last one, "
+        return "its cutover took over " + timeoutMs / 1_000 + " s in " + MAX_TIMEOUT_COUNT
+                + " attempts. In the last one, "
                 + unprepared.size() + " of " + copies.size() + " copies still waited for the shards "
-                + IntStream.of(lateShards).limit(MAX_NAMED_SHARD_COUNT).mapToObj(String::valueOf).collect(Collectors.joining(", "))
+                + IntStream.of(lateShards)
+                        .limit(MAX_NAMED_SHARD_COUNT)
+                        .mapToObj(String::valueOf)
+                        .collect(Collectors.joining(", "))
                 + (lateShards.length > MAX_NAMED_SHARD_COUNT ? " and others" : "")
                 + ". The map is unchanged. Reshard smaller ranges, or lower the load on those shards";
     }

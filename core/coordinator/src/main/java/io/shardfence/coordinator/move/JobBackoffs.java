@@ -48,7 +48,8 @@ public record JobBackoffs(LeaderContext context) {
     }
 
     private boolean isOfEndedJob(String recordId, String prefix) {
-        return recordId.startsWith(prefix) && context.state().jobs.findActive(recordId.substring(prefix.length())) == null;
+        return recordId.startsWith(prefix)
+                && context.state().jobs.findActive(recordId.substring(prefix.length())) == null;
     }
 
     public boolean delaysCutover(String job) {

@@ -53,7 +53,11 @@ final class BackupUploads {
                 () -> items.startItems(shard -> queue.addShard(shard, listUploaders(shard)), queue::startIdleServers));
         scope.scheduleAction(STALL_CHECK_INTERVAL_MS, this::failIfStalled);
         new LostCutDetector(
-                        scope, state.getBackupId(), cutIndexes, queue::isQueued, shard -> takeNewCut(shard, "replicas were restarted, moved or rebuilt"))
+                        scope,
+                        state.getBackupId(),
+                        cutIndexes,
+                        queue::isQueued,
+                        shard -> takeNewCut(shard, "replicas were restarted, moved or rebuilt"))
                 .start();
     }
 

@@ -33,7 +33,8 @@ final class LostCutDetector {
     private final IntConsumer onCutLost;
     private int nextShard;
 
-    LostCutDetector(CallScope scope, String backupId, LongBuffer cutIndexes, IntPredicate isQueued, IntConsumer onCutLost) {
+    LostCutDetector(
+            CallScope scope, String backupId, LongBuffer cutIndexes, IntPredicate isQueued, IntConsumer onCutLost) {
         this.scope = scope;
         context = scope.getContext();
         this.backupId = backupId;
@@ -63,7 +64,10 @@ final class LostCutDetector {
 
     /** A heartbeat also lacks a cut that its replica has yet to apply, so only the replica's own answer proves a loss. */
     private void checkShard(int shard) {
-        CutId cut = CutId.newBuilder().setShard(shard).setIndex(cutIndexes.get(shard)).build();
+        CutId cut = CutId.newBuilder()
+                .setShard(shard)
+                .setIndex(cutIndexes.get(shard))
+                .build();
         List<Integer> replicas = scope.listReplicas(shard);
         List<Integer> suspects = replicas.stream()
                 .filter(server -> !PendingCuts.mayHaveCut(context, server, cut))
