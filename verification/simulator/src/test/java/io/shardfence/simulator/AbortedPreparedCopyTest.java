@@ -5,30 +5,53 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeNetwork;
-import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.wire.CopyState;
 import io.shardfence.protocol.wire.JobState;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.SimulatedNode;
-import io.shardfence.simulator.fault.NodeFaults;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A recipient's only survivor has missed the job that moved a range to it. The range must be current, or be named as incomplete. */
 class AbortedPreparedCopyTest extends OutageScenario {
     private static final String RANGE = "0%..25%";
     private static final int RECIPIENT = 1;
+    private static final FakeNetwork.MessageFilter DROP_RECEIPTS =
+            (sender, receiver, lane, message) -> message.getShardReport().getCopiesList().stream()
+                    .noneMatch(copy -> copy.getState() == CopyState.COPY_STATE_PREPARED);
 
-    @Test
-    void survivorServesNoRowsFromThePreparedCopyOfAnAbortedJob() {
+    private FakeNetwork.MessageFilter isolateSurvivor;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void survivorServesNoRowsFromThePreparedCopyOfAnAbortedJob(boolean losesCoordinators) {
         SimulatedNode survivor = startClusterAndSelectSurvivor();
         abortJobAfterPrepare(survivor);
 
-        long staleRowCount = countStaleRowsAfterRecovery(survivor);
+        assertThat(countStaleRowsAfterRecovery(survivor, losesCoordinators)).isZero();
+        assertThat(countMissingRows()).isPositive();
+        assertThat(script.countKeysNotFound()).isZero();
+    }
 
-        KnownBugs.expectFailure("orders-4", () -> assertThat(staleRowCount).isZero());
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void survivorCommitsThePreparedCopyOfAClosedMove(boolean losesCoordinators) {
+        SimulatedNode survivor = startClusterAndSelectSurvivor();
+        prepareJobAndIsolate(survivor);
+        cluster.getNetwork().removeFilter(DROP_RECEIPTS);
+        script.simulation.waitUntil(
+                "the job has committed",
+                () -> script.simulation.readJob("first").getState() == JobState.JOB_STATE_COMMITTED);
+        requireOk(Commands.createStop("stop-first", "default", true));
+        powerOffWithPreparedCopy(survivor);
+
+        recoverRecipient(survivor, losesCoordinators);
+
+        assertThat(countMissingRows()).isZero();
     }
 
     @Test
@@ -36,7 +59,7 @@ class AbortedPreparedCopyTest extends OutageScenario {
         SimulatedNode survivor = startClusterAndSelectSurvivor();
         survivor.getProcess().powerOff();
 
-        assertThat(countStaleRowsAfterRecovery(survivor)).isZero();
+        assertThat(countStaleRowsAfterRecovery(survivor, false)).isZero();
         assertThat(countMissingRows()).isPositive();
         assertThat(script.countKeysNotFound()).isZero();
     }
@@ -51,19 +74,26 @@ class AbortedPreparedCopyTest extends OutageScenario {
 
     /** Leaves {@code survivor} powered off, with the Prepare on its disk but not the abort. */
     private void abortJobAfterPrepare(SimulatedNode survivor) {
-        FakeNetwork.MessageFilter dropReceipts =
-                (sender, receiver, lane, message) -> message.getShardReport().getCopiesList().stream()
-                        .noneMatch(copy -> copy.getState() == CopyState.COPY_STATE_PREPARED);
-        FakeNetwork.MessageFilter isolateSurvivor =
-                (sender, receiver, lane, message) -> sender != survivor.getId() && receiver != survivor.getId();
-        cluster.getNetwork().addFilter(dropReceipts);
-        startJob("first");
-        script.simulation.waitUntil("the survivor has applied the Prepare", () -> hasPreparedCopy(survivor));
-        cluster.getNetwork().addFilter(isolateSurvivor);
+        prepareJobAndIsolate(survivor);
         requireOk(Commands.createAbort("abort", "first"));
-        cluster.getNetwork().removeFilter(dropReceipts);
+        cluster.getNetwork().removeFilter(DROP_RECEIPTS);
         requireOk(Commands.createStop("stop-first", "default", true));
         assertThat(script.simulation.readJob("first").getState()).isEqualTo(JobState.JOB_STATE_ABORTED);
+        powerOffWithPreparedCopy(survivor);
+    }
+
+    /** The job stays undecided until {@link #DROP_RECEIPTS} is removed. */
+    private void prepareJobAndIsolate(SimulatedNode survivor) {
+        isolateSurvivor =
+                (sender, receiver, lane, message) -> sender != survivor.getId() && receiver != survivor.getId();
+        cluster.getNetwork().addFilter(DROP_RECEIPTS);
+        requireOk(Commands.createReshard("first", RANGE, RECIPIENT));
+        requireOk(Commands.createStart("start-first"));
+        script.simulation.waitUntil("the survivor has applied the Prepare", () -> hasPreparedCopy(survivor));
+        cluster.getNetwork().addFilter(isolateSurvivor);
+    }
+
+    private void powerOffWithPreparedCopy(SimulatedNode survivor) {
         cluster.getScheduler().runFor(5_000);
         assertThat(hasPreparedCopy(survivor)).isTrue();
         survivor.getProcess().powerOff();
@@ -71,27 +101,24 @@ class AbortedPreparedCopyTest extends OutageScenario {
     }
 
     /** Writes {@link #RANGE} on the donor, moves it, and continues the recipient from {@code survivor} alone. */
-    private long countStaleRowsAfterRecovery(SimulatedNode survivor) {
+    private long countStaleRowsAfterRecovery(SimulatedNode survivor, boolean losesCoordinators) {
         long lastValue = script.getLastValue();
         IntStream.range(0, KEY_COUNT)
                 .filter(key -> isInRange(Positions.hashKey(LostNodesScript.createKey(key))))
                 .forEach(key -> script.writeKey(key, TIMEOUT_MS));
         cluster.getScheduler().runFor(5_000);
-        startJob("second");
-        script.simulation.waitUntil(
-                "the second job has committed",
-                () -> script.simulation.readJob("second").getState() == JobState.JOB_STATE_COMMITTED);
-        requireOk(Commands.createStop("stop-second", "default", true));
-
-        List<SimulatedNode> lostNodes = listReplicas(RECIPIENT).stream()
-                .filter(node -> !node.equals(survivor))
-                .toList();
-        NodeFaults.powerOff(lostNodes);
-        script.restartNodes(List.of(survivor));
-        script.recoverNodes(lostNodes);
+        moveRange("second", RANGE, RECIPIENT);
+        recoverRecipient(survivor, losesCoordinators);
 
         // A key that is refused in a named range counts as lost and as missing.
         return script.countLostWritesAfter(lastValue) - countMissingRows();
+    }
+
+    private void recoverRecipient(SimulatedNode survivor, boolean losesCoordinators) {
+        List<SimulatedNode> lostNodes = listReplicas(RECIPIENT).stream()
+                .filter(node -> !node.equals(survivor))
+                .toList();
+        recoverFromSurvivors(List.of(survivor), lostNodes, losesCoordinators);
     }
 
     /** Counts only in {@link #RANGE}, because the balancer moves another chunk to the recipient too. */
@@ -103,11 +130,6 @@ class AbortedPreparedCopyTest extends OutageScenario {
 
     private static boolean isInRange(long position) {
         return (position >>> 62) == 0;
-    }
-
-    private void startJob(String job) {
-        requireOk(Commands.createReshard(job, RANGE, RECIPIENT));
-        requireOk(Commands.createStart("start-" + job));
     }
 
     private static boolean hasPreparedCopy(SimulatedNode node) {

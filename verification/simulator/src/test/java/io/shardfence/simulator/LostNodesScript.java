@@ -32,7 +32,9 @@ import io.shardfence.simulator.cluster.SimulatedNode;
 import io.shardfence.simulator.fault.NodeFaults;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -122,6 +124,23 @@ final class LostNodesScript {
                             : 0;
         }
         return lostCount;
+    }
+
+    long[] getAcknowledgedValues() {
+        return acknowledgedValues.clone();
+    }
+
+    /** Returns the value of each key that has a row. */
+    Map<Integer, Long> readValues() {
+        SimulatedClient reader = cluster.startClient();
+        Map<Integer, Long> values = new TreeMap<>();
+        for (int key = 0; key < KEY_COUNT; key++) {
+            ByteString value = readKey(reader, createKey(key)).value();
+            if (!value.isEmpty()) {
+                values.put(key, Long.parseLong(value.toStringUtf8()));
+            }
+        }
+        return values;
     }
 
     /** Returns the positions of the keys without a row. Every key was written before the first move. */
@@ -308,5 +327,9 @@ final class LostNodesScript {
 
     static ByteString createKey(int key) {
         return ByteString.copyFromUtf8("key-" + key);
+    }
+
+    static int parseKey(ByteString key) {
+        return Integer.parseInt(key.toStringUtf8().substring("key-".length()));
     }
 }

@@ -5,13 +5,20 @@ import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import io.shardfence.client.DataResult;
+import io.shardfence.fakes.Commands;
+import io.shardfence.fakes.FakeDisk;
+import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.JobState;
 import io.shardfence.protocol.wire.Outcome;
+import io.shardfence.protocol.wire.RecoverCoordinatorsRequest;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.SimulatedClient;
 import io.shardfence.simulator.cluster.SimulatedCluster;
 import io.shardfence.simulator.cluster.SimulatedNode;
+import io.shardfence.simulator.fault.NodeFaults;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -59,6 +66,35 @@ abstract class OutageScenario {
     void requireOk(Command command) {
         Outcome outcome = runCommand(command);
         assertThat(outcome.getStatus()).as("%s", outcome).isEqualTo(OUTCOME_STATUS_OK);
+    }
+
+    /** Leaves the cluster stopped, with the move closed. */
+    void moveRange(String job, String range, int shard) {
+        requireOk(Commands.createReshard(job, range, shard));
+        requireOk(Commands.createStart("start-" + job));
+        script.simulation.waitUntil(
+                "the job " + job + " has committed",
+                () -> script.simulation.readJob(job).getState() == JobState.JOB_STATE_COMMITTED);
+        requireOk(Commands.createStop("stop-" + job, "default", true));
+    }
+
+    /** Continues the shards without {@code lostNodes}. With {@code losesCoordinators}, those start empty and are recovered too. */
+    void recoverFromSurvivors(List<SimulatedNode> survivors, List<SimulatedNode> lostNodes, boolean losesCoordinators) {
+        NodeFaults.powerOff(lostNodes);
+        if (losesCoordinators) {
+            getNodes(1, 2, 3).forEach(node -> node.replaceDisk(new FakeDisk(cluster.getScheduler())));
+            script.restartNodes(getNodes(1, 2, 3));
+        }
+        script.restartNodes(survivors);
+        if (losesCoordinators) {
+            script.simulation.<Message>awaitResult(callback -> script.sendRequest(lostNodes, false, callback));
+            // The first client ends if it has met the parent history.
+            for (int attempt = 0; attempt < 2; attempt++) {
+                script.runRequest(AdminRequest.newBuilder()
+                        .setRecoverCoordinators(RecoverCoordinatorsRequest.getDefaultInstance()));
+            }
+        }
+        script.recoverNodes(lostNodes);
     }
 
     List<SimulatedNode> getNodes(Integer... ids) {

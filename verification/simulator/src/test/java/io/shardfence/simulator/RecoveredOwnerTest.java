@@ -13,7 +13,9 @@ import io.shardfence.protocol.wire.StatusQuery;
 import io.shardfence.raft.RaftOptions;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.SimulatedNode;
+import io.shardfence.simulator.fault.NodeFaults;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** All chunks move between two shards of one replica. One of them then starts on a disk from before, and the coordinators are lost. */
@@ -60,6 +62,39 @@ class RecoveredOwnerTest extends OutageScenario {
 
         assertThat(reply.getRecoverCoordinators().getHeld()).as("%s", reply).isTrue();
         assertThat(script.countLostWrites()).isZero();
+    }
+
+    /** The recipient is down meanwhile, so nothing shows the rollback, and the coordinators reuse the lost map version. */
+    @Test
+    void laterMovesUnderRolledBackCoordinatorsDoNotMakeADonorTheLatestOwner() {
+        startCluster(new ClusterShape(3, 3, 3, 1, 4, 1, 4, true, 256 << 10, 4_096, RaftOptions.DEFAULT));
+        List<SimulatedNode> recipients = listReplicas(RECIPIENT);
+        List<SimulatedNode> otherNodes = cluster.getAllNodes().stream()
+                .filter(node -> !recipients.contains(node))
+                .toList();
+        cluster.getScheduler().runFor(3_000);
+        List<FakeDisk> oldDisks =
+                otherNodes.stream().map(node -> node.getDisk().copy()).toList();
+        moveRange("lost", "0%..25%", RECIPIENT);
+        script.writeAllKeys();
+        NodeFaults.powerOff(cluster.getAllNodes());
+        IntStream.range(0, otherNodes.size())
+                .forEach(index -> otherNodes.get(index).replaceDisk(oldDisks.get(index)));
+        script.restartNodes(otherNodes);
+        requireOk(Commands.createReshard("pin", "0%..50%", DONOR));
+        requireOk(Commands.createStart("start"));
+        for (int index = 0; index < 5; index++) {
+            requireOk(Commands.createReshard("job-" + index, "50%..100%", index % 2 == 0 ? 2 : DONOR));
+            cluster.getScheduler().runFor(3_000);
+        }
+        script.restartNodes(recipients);
+        assertThat(listReplicas(DONOR).get(0).findShardState(DONOR).getMapVersion())
+                .isGreaterThan(recipients.get(0).findShardState(RECIPIENT).getMapVersion());
+
+        assertThat(recoverCoordinators(true).hasRecoverCoordinators()).isTrue();
+
+        assertThat(recipients.get(0).findShardState(RECIPIENT).getOwnership().findOwnedExtent(0))
+                .isNotNull();
     }
 
     /** Returns the server of {@code shard}, after a recovery without a confirmation was refused. */

@@ -29,7 +29,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 /**
  * Each seed loses two servers and some coordinators, beside moves or in a snapshot window, and with survivors that lag. The operator
  * runs some recovery commands in a random order, with interruptions, and then follows the advice. That must end in one cluster that
- * serves, with every lost range named. {@code -Dorders.firstSeed} and {@code -Dorders.seedCount} choose other seeds.
+ * serves, with every lost range named, and no row older than the {@link SurvivingEvidence}.
+ * {@code -Dorders.firstSeed} and {@code -Dorders.seedCount} choose other seeds.
  */
 class RecoveryOrdersTest extends OutageScenario {
     private static final int CHUNK_COUNT = 64;
@@ -40,6 +41,8 @@ class RecoveryOrdersTest extends OutageScenario {
     private final List<String> events = new ArrayList<>();
     private Random random;
     private FakeScheduler scheduler;
+    private SurvivingEvidence evidence;
+    private final List<SimulatedNode> emptiedNodes = new ArrayList<>();
 
     /** Every key is written before the loss, and every second one during the recovery, so that a missing row still shows. */
     private int writtenKeyStride = 1;
@@ -64,6 +67,7 @@ class RecoveryOrdersTest extends OutageScenario {
                 script.writeKey(random.nextInt(LostNodesScript.KEY_COUNT) * writtenKeyStride, 1_000);
             }
         });
+        evidence = new SurvivingEvidence(script);
         AdvisedOperator operator = new AdvisedOperator(script, lostNodes);
         try {
             loseNodes();
@@ -95,9 +99,11 @@ class RecoveryOrdersTest extends OutageScenario {
             events.add(
                     "window " + runCommand(Commands.createVolumeStop("night")).getStatus());
         }
+        evidence.endSampling();
         int lostCoordinatorCount = List.of(0, 2, 2, 3).get(random.nextInt(4));
         lostNodes.addAll(servers.subList(0, 2));
         if (lostCoordinatorCount == coordinators.size()) {
+            emptiedNodes.addAll(coordinators);
             coordinators.forEach(node -> node.replaceDisk(new FakeDisk(scheduler)));
         } else {
             lostNodes.addAll(coordinators.subList(0, lostCoordinatorCount));
@@ -139,6 +145,9 @@ class RecoveryOrdersTest extends OutageScenario {
                             && number.compareTo(range.getLastPosition()) <= 0);
         }
         assertThat(script.countKeysNotFound()).isZero();
+        evidence.assertNoReadIsOlder(listSurvivors().stream()
+                .filter(node -> !emptiedNodes.contains(node))
+                .toList());
         if (!operator.hasAcceptedContradictions) {
             assertThat(script.countLostWritesAfter(lastValueBeforeLoss))
                     .as("lost writes that were acknowledged during the recovery")

@@ -3,52 +3,54 @@ package io.shardfence.simulator;
 import static io.shardfence.simulator.LostNodesScript.KEY_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.Message;
-import io.shardfence.fakes.Commands;
-import io.shardfence.fakes.FakeDisk;
-import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.Positions;
-import io.shardfence.protocol.wire.AdminRequest;
-import io.shardfence.protocol.wire.JobState;
-import io.shardfence.protocol.wire.RecoverCoordinatorsRequest;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.SimulatedNode;
 import io.shardfence.simulator.fault.NodeFaults;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A shard that never fails acknowledges writes, whose rows then move to a shard that loses its quorum. Their range must be named. */
 class UnnamedLossTest extends OutageScenario {
     private static final String RANGE = "0%..25%";
 
-    @Test
-    void firstOwnerServesNoRowsFromBeforeTwoMoves() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void firstOwnerServesNoRowsFromBeforeTwoMoves(boolean losesCoordinators) {
         startCluster(ClusterShape.createStopped(9, 3, 4, 1, 4));
         List<SimulatedNode> survivors =
                 List.of(listReplicas(0).get(2), listReplicas(2).get(2));
         List<SimulatedNode> lostNodes = new ArrayList<>(listReplicas(0).subList(0, 2));
         lostNodes.addAll(listReplicas(2).subList(0, 2));
         NodeFaults.powerOff(survivors);
-        moveRange("first", 1);
+        moveRange("first", RANGE, 1);
         long lastValue = writeRange();
-        moveRange("second", 2);
-        NodeFaults.powerOff(lostNodes);
-        getNodes(1, 2, 3).forEach(node -> node.replaceDisk(new FakeDisk(cluster.getScheduler())));
-        script.restartNodes(getNodes(1, 2, 3));
-        script.restartNodes(survivors);
+        moveRange("second", RANGE, 2);
 
-        script.simulation.<Message>awaitResult(callback -> script.sendRequest(lostNodes, false, callback));
-        // The first client ends if it has met the parent history.
-        for (int attempt = 0; attempt < 2; attempt++) {
-            script.runRequest(
-                    AdminRequest.newBuilder().setRecoverCoordinators(RecoverCoordinatorsRequest.getDefaultInstance()));
-        }
-        script.recoverNodes(lostNodes);
+        recoverFromSurvivors(survivors, lostNodes, losesCoordinators);
 
-        int staleRowCount = countStaleRows(lastValue);
-        KnownBugs.expectFailure("orders-1", () -> assertThat(staleRowCount).isZero());
+        assertRangeIsRefused(lastValue);
+    }
+
+    /** The survivor owns the same chunks as the map assigns to its shard. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ownerServesNoRowsFromBeforeTheRangeLeftAndReturned(boolean losesCoordinators) {
+        startCluster(ClusterShape.createStopped(6, 2, 4, 1, 4));
+        cluster.getScheduler().runFor(5_000);
+        List<SimulatedNode> survivors = List.of(listReplicas(0).get(2));
+        NodeFaults.powerOff(survivors);
+        moveRange("first", RANGE, 1);
+        long lastValue = writeRange();
+        moveRange("second", RANGE, 0);
+
+        recoverFromSurvivors(survivors, listReplicas(0).subList(0, 2), losesCoordinators);
+
+        assertRangeIsRefused(lastValue);
+        assertThat(script.countOwnedChunks()).isEqualTo(4);
     }
 
     /** Writes the keys of {@link #RANGE}, and returns the last value from before. */
@@ -61,18 +63,12 @@ class UnnamedLossTest extends OutageScenario {
         return lastValue;
     }
 
-    /** A key that is refused in a named range counts as lost and as missing. */
-    private int countStaleRows(long lastValue) {
-        return script.countLostWritesAfter(lastValue)
-                - script.listMissingPositions().size();
-    }
-
-    private void moveRange(String job, int shard) {
-        requireOk(Commands.createReshard(job, RANGE, shard));
-        requireOk(Commands.createStart("start-" + job));
-        script.simulation.waitUntil(
-                "the reshard has committed",
-                () -> script.simulation.readJob(job).getState() == JobState.JOB_STATE_COMMITTED);
-        requireOk(Commands.createStop("stop-" + job, "default", true));
+    /** Every key of {@link #RANGE} has a write above {@code lastValue}, which no survivor has. */
+    private void assertRangeIsRefused(long lastValue) {
+        assertThat(script.listMissingPositions())
+                .filteredOn(position -> position >>> 62 == 0)
+                .isNotEmpty()
+                .hasSize(script.countLostWritesAfter(lastValue));
+        assertThat(script.countKeysNotFound()).isZero();
     }
 }

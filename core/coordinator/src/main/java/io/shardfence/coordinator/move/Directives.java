@@ -47,8 +47,10 @@ final class Directives {
         long doubtId = context.reports().getReport(shard).getOwnershipDoubtId();
         // A receipt that the shard may have lost must first end in an abort or a commit.
         if (doubtId != 0 && copies.stream().noneMatch(tracked -> tracked.hasUndecidedReceipt(shard))) {
-            directive.setOwnershipCorrection(
-                    createCorrection(context.state().map, shard, doubtId).setTimeUs(context.getNowUs()));
+            long mapVersion = context.reports().getReport(shard).getMapVersion();
+            directive.setOwnershipCorrection(createCorrection(context.state().map, shard, doubtId)
+                    .addAllArrivals(context.state().arrivals.listArrivals(shard, mapVersion))
+                    .setTimeUs(context.getNowUs()));
         }
         boolean namesGroups = Topologies.getClusterVersion(topology) >= VersionRange.VERSION_9;
         for (TrackedCopy tracked : copies) {

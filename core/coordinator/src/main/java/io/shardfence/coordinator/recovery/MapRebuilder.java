@@ -1,10 +1,12 @@
 package io.shardfence.coordinator.recovery;
 
+import io.shardfence.coordinator.state.ChunkArrivals;
 import io.shardfence.coordinator.state.ChunkMap;
 import io.shardfence.protocol.Recoveries;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.Lane;
+import io.shardfence.protocol.wire.ChunkTransfer;
 import io.shardfence.protocol.wire.Directive;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.HistoryFence;
@@ -33,6 +35,7 @@ final class MapRebuilder {
 
     private final Environment env;
     private final Topology topology;
+    private final ChunkArrivals arrivals;
     private final Predicate<RecoveryStep.Builder> proposeStep;
     private final RequestPacer pacer = new RequestPacer();
     private final Map<Integer, ShardInventory> inventories = new TreeMap<>();
@@ -44,9 +47,11 @@ final class MapRebuilder {
     private boolean outdated;
 
     /** {@code proposeStep} returns false if the log refuses the step for now. */
-    MapRebuilder(Environment env, Topology topology, Predicate<RecoveryStep.Builder> proposeStep) {
+    MapRebuilder(
+            Environment env, Topology topology, ChunkArrivals arrivals, Predicate<RecoveryStep.Builder> proposeStep) {
         this.env = env;
         this.topology = topology;
+        this.arrivals = arrivals;
         this.proposeStep = proposeStep;
     }
 
@@ -99,7 +104,11 @@ final class MapRebuilder {
                         "waiting for the shards " + Progress.formatList(missingShards)
                                 + " to log the new history. If that lasts, start their servers; `status` shows what they wait for");
             }
-            map = RecoveredMap.assemble(topology, inventories, acceptsDataLoss);
+            List<ChunkTransfer> loggedArrivals = inventories.values().stream()
+                    .flatMap(inventory ->
+                            arrivals.listArrivals(inventory.getShard(), inventory.getMapVersion()).stream())
+                    .toList();
+            map = RecoveredMap.assemble(topology, inventories, loggedArrivals, acceptsDataLoss);
             assemblyTimeMs = env.scheduler().getNowMs();
             inventories.clear();
         }

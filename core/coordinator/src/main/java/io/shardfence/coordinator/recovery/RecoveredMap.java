@@ -6,6 +6,7 @@ import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.env.VersionRange;
+import io.shardfence.protocol.wire.ChunkTransfer;
 import io.shardfence.protocol.wire.CopyDirective;
 import io.shardfence.protocol.wire.CopyRecord;
 import io.shardfence.protocol.wire.CopyState;
@@ -16,7 +17,6 @@ import io.shardfence.protocol.wire.RestoreRecord;
 import io.shardfence.protocol.wire.RestoreState;
 import io.shardfence.protocol.wire.ShardInventory;
 import io.shardfence.protocol.wire.Topology;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -39,11 +39,14 @@ record RecoveredMap(ByteString owners, FinishRecovery finish) {
 
     /** {@code inventories} has every shard that is not forming, none with more chunks than {@code topology}. */
     static Progress<RecoveredMap> assemble(
-            Topology topology, Map<Integer, ShardInventory> inventories, boolean acceptsDataLoss) {
+            Topology topology,
+            Map<Integer, ShardInventory> inventories,
+            List<ChunkTransfer> loggedArrivals,
+            boolean acceptsDataLoss) {
         FinishRecovery.Builder finish = FinishRecovery.newBuilder();
         inventories.values().forEach(inventory -> mergeCounters(finish, inventory));
         decideMoves(topology.getChunkCount(), inventories, finish);
-        ChunkClaims claims = new ChunkClaims(topology, inventories, finish.getCommittedMovesList());
+        ChunkClaims claims = new ChunkClaims(topology, inventories, finish.getCommittedMovesList(), loggedArrivals);
         ChunkSpace space = new ChunkSpace(topology.getChunkCount());
         List<String> unowned = listRanges(space, claims.getUnownedChunks());
         List<String> disputed = listRanges(space, claims.getDisputedChunks());
@@ -62,7 +65,7 @@ record RecoveredMap(ByteString owners, FinishRecovery finish) {
                                     + " with any writes that they have acknowledged"
                             : "save each shard's rows with `salvage`, and import them into a new cluster"));
         }
-        finish.addAllUnownedRanges(unowned).addAllDisputedRanges(disputed);
+        finish.addAllUnownedRanges(unowned).addAllDisputedRanges(disputed).addAllArrivals(claims.listArrivals());
         // A shard learns a map version only from a commit, so it may have missed the gap of every earlier recovery.
         finish.setMapVersion(finish.getMapVersion() + RecoveredTopology.VERSION_GAP * topology.getHistoryNumber());
         return new Progress.Done<>(new RecoveredMap(claims.getOwners(), finish.build()));
@@ -133,13 +136,10 @@ record RecoveredMap(ByteString owners, FinishRecovery finish) {
     }
 
     private static List<String> listRanges(ChunkSpace space, RoaringBitmap chunks) {
-        List<String> ranges = new ArrayList<>();
-        for (long start = chunks.nextValue(0); start >= 0 && ranges.size() < MAX_LISTED_RANGE_COUNT; ) {
-            int end = (int) chunks.nextAbsentValue((int) start);
-            ranges.add(Positions.formatHex(space.getFirstPosition((int) start)) + ".."
-                    + Positions.formatHex(space.getLastPosition(end - 1)));
-            start = chunks.nextValue(end);
-        }
-        return ranges;
+        return ChunkClaims.listRanges(chunks).stream()
+                .limit(MAX_LISTED_RANGE_COUNT)
+                .map(range -> Positions.formatHex(space.getFirstPosition(range.getStart())) + ".."
+                        + Positions.formatHex(space.getLastPosition(range.getEnd() - 1)))
+                .toList();
     }
 }

@@ -132,7 +132,7 @@ public final class RecoveryDriver {
             rebuilder = null;
         } else if (rebuilder == null
                 || rebuilder.getHistoryId() != state.getTopology().getHistoryId()) {
-            rebuilder = new MapRebuilder(host.env(), state.getTopology(), this::proposeStep);
+            rebuilder = new MapRebuilder(host.env(), state.getTopology(), state.arrivals, this::proposeStep);
         }
         return rebuilder;
     }

@@ -61,6 +61,7 @@ public final class ClusterState implements CoordinatorView {
     public final SplitActions splits;
     public final PlacementRules placementRules;
     public final OwnershipHistory history;
+    public final ChunkArrivals arrivals;
     public final Timeline timeline;
     public final DecisionHistory decisions;
     public final DiscardedCoordinators discardedCoordinators;
@@ -105,6 +106,7 @@ public final class ClusterState implements CoordinatorView {
         jobs = new JobTable(context, checkpoint);
         placementRules = new PlacementRules(map.getSpace(), checkpoint);
         history = new OwnershipHistory(context.store, checkpoint.getTopology());
+        arrivals = new ChunkArrivals(context.store);
         timeline = new Timeline(context, checkpoint);
         holds = new HoldActions(this, context, checkpoint);
         commands = new CommandActions(this, context, checkpoint);

@@ -115,6 +115,7 @@ final class MoveActions {
         }
         movesCommitted += moves.size();
         state.history.append(mapVersion, context.timeUs, state.getTopology().getSplitCount(), moves);
+        state.arrivals.recordMoves(state.getTopology(), moves);
         state.timeline.addCommits(moves.size());
     }
 

@@ -146,6 +146,7 @@ public final class RecoveryActions {
         if (finish.getRestore().getVersion() > checkpoint.getRestore().getVersion()) {
             checkpoint.setRestore(finish.getRestore());
         }
+        state.arrivals.replaceArrivals(state.getTopology(), finish.getArrivalsList());
         return state.reopen(checkpoint
                 .setRolledBack(false)
                 .setMapVersion(mapVersion)

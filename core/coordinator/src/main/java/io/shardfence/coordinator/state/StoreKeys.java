@@ -8,6 +8,7 @@ enum StoreKeys {
     CHECKPOINT('c'),
     MAP_PAGE('m'),
     HISTORY('h'),
+    ARRIVAL('A'),
     DECISION('d'),
     COMMAND('o'),
     COMMAND_ORDER('a'),

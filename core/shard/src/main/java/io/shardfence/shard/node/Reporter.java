@@ -207,7 +207,8 @@ final class Reporter {
         builder.addAllIncompletePositions(
                 state.getIncompletePositions(server.env().scheduler().getWallTimeUs()));
         if (state.doubtsOwnership()) {
-            return builder.setOwnershipDoubtId(state.getFence().getOwnershipDoubtId());
+            return builder.setOwnershipDoubtId(state.getFence().getOwnershipDoubtId())
+                    .setMapVersion(state.getMapVersion());
         }
         for (Copy copy : state.getCopies().getAll()) {
             CopyReport.Builder line = state.createCopyReport(copy);

@@ -1,6 +1,7 @@
 package io.shardfence.shard.state;
 
 import io.shardfence.protocol.PositionSet;
+import io.shardfence.protocol.env.VersionRange;
 import io.shardfence.protocol.wire.ChunkRange;
 import io.shardfence.protocol.wire.CopyDirective;
 import io.shardfence.protocol.wire.CopyState;
@@ -162,7 +163,8 @@ public final class DirectiveActions {
     }
 
     private void commitCopy(Copy copy, CopyDirective listed) {
-        long storageId = copy.outgoing ? 0 : state.getStorageId(copy, copy.cursor.getUsesTables());
+        long hintMoveId = state.getClusterVersion() >= VersionRange.VERSION_9 ? listed.getMoveId() : 0;
+        long storageId = copy.outgoing ? hintMoveId : state.getStorageId(copy, copy.cursor.getUsesTables());
         for (ChunkRange range : copy.ranges) {
             long byteCount = state.samples.sumBytes(range.getStart(), range.getEnd());
             state.addByteCount(copy.outgoing ? -byteCount : byteCount);

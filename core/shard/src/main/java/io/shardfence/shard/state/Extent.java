@@ -36,6 +36,14 @@ public record Extent(int start, int end, int owner, long storageId, long mapVers
                 .build();
     }
 
+    /**
+     * Of a hint: the move that took its chunks. It is 0 for a move before cluster version 9. Such hints are merged, so their {@code
+     * mapVersion} is only an upper bound.
+     */
+    long getMoveId() {
+        return storageId;
+    }
+
     Extent withRange(int newStart, int newEnd) {
         return new Extent(newStart, newEnd, owner, storageId, mapVersion);
     }

@@ -125,11 +125,10 @@ public final class Ownership {
         int start = extent.start();
         int end = extent.end();
         if (extent.owner() != shard) {
-            // Merging keeps a donor's hints few when it gives away a run of chunks one by one.
             Extent below = findExtent(start - 1);
             Extent above = findExtent(end);
-            start = below != null && below.owner() == extent.owner() ? below.start() : start;
-            end = above != null && above.owner() == extent.owner() ? above.end() : end;
+            start = below != null && isSameHint(below, extent) ? below.start() : start;
+            end = above != null && isSameHint(above, extent) ? above.end() : end;
         }
         Extent last = findExtent(end);
         if (last != null && last.start() < end) {
@@ -141,6 +140,17 @@ public final class Ownership {
         }
         removeExtents(extents.subMap(start, false, end, false));
         putExtent(extent.withRange(start, end));
+    }
+
+    private static boolean isSameHint(Extent neighbor, Extent hint) {
+        return neighbor.owner() == hint.owner() && neighbor.getMoveId() == hint.getMoveId();
+    }
+
+    /** Returns the hints that name their move. */
+    List<Extent> listExactHints() {
+        return extents.values().stream()
+                .filter(extent -> extent.owner() != shard && extent.getMoveId() != 0)
+                .toList();
     }
 
     /** The shard then knows no owner of the chunks from {@code start} to {@code end}. */

@@ -30,8 +30,12 @@ public final class OwnershipRepair {
     private final ShardState state;
     private final OwnershipCorrection correction;
     private final int chunkCount;
-    private final boolean commitsUnpreparedCopies;
+    private final boolean commitsAnyStagedCopy;
+    private final MissedArrivals arrivals;
     private final BitSet assignedChunks = new BitSet();
+    /** The assigned chunks that have not arrived later than the shard's rows of them. */
+    private final BitSet currentChunks = new BitSet();
+
     private final BitSet incompleteChunks = new BitSet();
 
     public OwnershipRepair(ShardState state, Directive directive) {
@@ -39,9 +43,12 @@ public final class OwnershipRepair {
         correction = directive.getOwnershipCorrection();
         chunkCount = directive.getChunkCount();
         // The directive may raise the cluster version, and the result must be the same before and after that.
-        commitsUnpreparedCopies =
+        commitsAnyStagedCopy =
                 Math.max(state.getClusterVersion(), directive.getClusterVersion()) < VersionRange.VERSION_9;
         correction.getOwnedChunksList().forEach(range -> assignedChunks.set(range.getStart(), range.getEnd()));
+        arrivals = new MissedArrivals(state, directive);
+        currentChunks.or(assignedChunks);
+        currentChunks.andNot(arrivals.getOutdatedChunks());
     }
 
     /** From now on the shard serves nothing, and applies only a directive that has the correction for {@code doubtId}. */
@@ -108,7 +115,7 @@ public final class OwnershipRepair {
                 && !(state.getFence().getDoubtIsCheck() && new OwnershipRepair(state, directive).matchesMap(directive));
     }
 
-    /** Returns whether the shard has a receipt for each commit in {@code directive}, and owns exactly the assigned chunks after them. */
+    /** Returns whether the shard has a receipt for each commit in {@code directive}, and owns exactly the assigned chunks after them, none outdated. */
     private boolean matchesMap(Directive directive) {
         BitSet ownedChunks = new BitSet();
         List<ChunkRange> ownedRanges = state.isInitialized()
@@ -132,7 +139,7 @@ public final class OwnershipRepair {
                 refineRanges(copy).forEach(range -> ownedChunks.set(range.getStart(), range.getEnd(), !copy.outgoing));
             }
         }
-        return ownedChunks.equals(assignedChunks);
+        return ownedChunks.equals(assignedChunks) && currentChunks.equals(assignedChunks);
     }
 
     /**
@@ -145,6 +152,8 @@ public final class OwnershipRepair {
         return splitFactor > 1
                 && (directive.getCopiesList().stream()
                                 .anyMatch(listed -> listed.getPhase() == MovePhase.MOVE_PHASE_COMMITTED)
+                        || directive.getOwnershipCorrection().getArrivalsList().stream()
+                                .anyMatch(arrival -> arrival.getChunkCount() > chunkCount)
                         || directive.getOwnershipCorrection().getOwnedChunksList().stream()
                                 .anyMatch(range ->
                                         range.getStart() % splitFactor != 0 || range.getEnd() % splitFactor != 0));
@@ -162,59 +171,64 @@ public final class OwnershipRepair {
 
     /** Returns the owned chunks of which the correction deletes rows. It must precede the split to the directive's chunk count. */
     public List<Integer> listSurplusChunks() {
-        int splitFactor = chunkCount / state.getSpace().chunkCount();
-        return state.ownership.getOwnedRanges().stream()
-                .flatMap(range ->
-                        IntStream.range(range.getStart(), range.getEnd()).boxed())
-                .filter(chunk -> assignedChunks.nextClearBit(chunk * splitFactor) < (chunk + 1) * splitFactor)
+        return streamChunks(state.ownership.getOwnedRanges())
+                .filter(chunk -> !refineChunk(chunk).allMatch(currentChunks::get))
+                .boxed()
                 .toList();
     }
 
     /** Returns the ids of the incoming copies that the correction commits or saves. It must precede the split too. */
     public List<Long> listAssignedCopyIds() {
         return state.copies.getAll().stream()
-                .filter(this::isStagedAndAssigned)
+                .filter(this::isCommittedOrSaved)
                 .map(Copy::getId)
                 .toList();
     }
 
-    /** Returns an extent for each assigned chunk whose staged rows the correction deletes. It must precede the split too. */
+    /** Returns an extent for each chunk whose staged rows the correction deletes, although they may be its newest. It must precede the split too. */
     public List<Extent> listOutdatedStagedExtents() {
         List<Extent> extents = new ArrayList<>();
         for (Copy copy : state.copies.getAll()) {
-            if (isStagedAndAssigned(copy) && !shouldCommit(copy)) {
+            if (isCommittedOrSaved(copy)) {
                 long storageId = state.getStorageId(copy, copy.cursor.getUsesTables());
-                copy.ranges.stream()
-                        .flatMapToInt(range -> IntStream.range(range.getStart(), range.getEnd()))
+                boolean commits = shouldCommit(copy);
+                streamChunks(copy.ranges)
+                        .filter(chunk -> !(commits && refineChunk(chunk).allMatch(currentChunks::get)))
                         .forEach(chunk -> extents.add(new Extent(chunk, chunk + 1, state.shard, storageId, 0)));
             }
         }
         return extents;
     }
 
-    /** Returns whether the map assigns all chunks of an outgoing {@code copy} to this shard, or none of an incoming one. */
+    /** Returns whether the map has kept all chunks of an outgoing {@code copy} on this shard, or assigns it none of an incoming one. */
     boolean isUncommittedInMap(Copy copy) {
-        return refineRanges(copy).stream()
-                .flatMapToInt(range -> IntStream.range(range.getStart(), range.getEnd()))
-                .allMatch(chunk -> assignedChunks.get(chunk) == copy.outgoing);
+        IntStream chunks = streamChunks(refineRanges(copy));
+        return copy.outgoing
+                ? chunks.allMatch(currentChunks::get)
+                : !arrivals.isCommitted(copy) && chunks.noneMatch(assignedChunks::get);
     }
 
     /**
-     * A copy that is not prepared lacks the donor's last changes. An incomplete range serves the rows that exist, and an import keeps
-     * them, so from cluster version 9 such a copy's chunks are taken as empty.
+     * Any other copy than the Prepare of a committed move lacks changes of its donor. An incomplete range serves the rows that exist, and
+     * an import keeps them, so from cluster version 9 such a copy's chunks are taken as empty.
      */
     boolean shouldCommit(Copy copy) {
-        return isStagedAndAssigned(copy) && (commitsUnpreparedCopies || copy.state == CopyState.COPY_STATE_PREPARED);
+        return commitsAnyStagedCopy
+                ? isCommittedOrSaved(copy)
+                : arrivals.isCommitted(copy) && streamChunks(refineRanges(copy)).anyMatch(currentChunks::get);
     }
 
-    /** Returns whether the map assigns the chunks of {@code copy} to this shard, which has staged a whole scan of them. */
-    private boolean isStagedAndAssigned(Copy copy) {
+    /** Returns whether this shard has staged a whole scan of {@code copy}, and the donor may have deleted those rows. */
+    private boolean isCommittedOrSaved(Copy copy) {
         boolean isStaged = copy.state == CopyState.COPY_STATE_PREPARED
                 || (copy.state == CopyState.COPY_STATE_COPYING && copy.cursor.getScanComplete());
-        return !copy.outgoing
-                && isStaged
-                && refineRanges(copy).stream()
-                        .allMatch(range -> assignedChunks.nextClearBit(range.getStart()) >= range.getEnd());
+        if (copy.outgoing || !isStaged) {
+            return false;
+        }
+        IntStream chunks = streamChunks(refineRanges(copy));
+        return commitsAnyStagedCopy
+                ? chunks.allMatch(assignedChunks::get)
+                : arrivals.isCommitted(copy) || chunks.anyMatch(assignedChunks::get);
     }
 
     /**
@@ -227,13 +241,15 @@ public final class OwnershipRepair {
         }
     }
 
-    /** Gives up the chunks that the map assigns to others, and takes the missing ones as empty. It must follow the split. */
+    /** Gives up the chunks that the map assigns to others, and takes the missing and the outdated ones as empty. It must follow the split. */
     void alignOwnership(Consumer<Extent> discardRows) {
         BitSet surplusChunks = new BitSet();
         state.ownership.getOwnedRanges().forEach(range -> surplusChunks.set(range.getStart(), range.getEnd()));
         BitSet missingChunks = (BitSet) assignedChunks.clone();
         missingChunks.andNot(surplusChunks);
-        surplusChunks.andNot(assignedChunks);
+        missingChunks.or(arrivals.getOutdatedChunks());
+        missingChunks.and(assignedChunks);
+        surplusChunks.andNot(currentChunks);
         state.incompleteRanges.removeChunks(listRanges(surplusChunks));
         for (ChunkRange range : listRanges(surplusChunks)) {
             state.addByteCount(-state.samples.sumBytes(range.getStart(), range.getEnd()));
@@ -253,6 +269,7 @@ public final class OwnershipRepair {
             state.mapVersion = Math.max(state.mapVersion, correction.getMapVersion());
         }
         incompleteChunks.or(missingChunks);
+        incompleteChunks.and(assignedChunks);
         recordIncompleteChunks();
     }
 
@@ -277,6 +294,15 @@ public final class OwnershipRepair {
                 state.shard,
                 Positions.formatRanges(lost.limitRangeCount(IncompleteRanges.MAX_REPORTED_RANGE_COUNT)
                         .bounds()));
+    }
+
+    private IntStream refineChunk(int chunk) {
+        int splitFactor = chunkCount / state.getSpace().chunkCount();
+        return IntStream.range(chunk * splitFactor, (chunk + 1) * splitFactor);
+    }
+
+    private static IntStream streamChunks(List<ChunkRange> ranges) {
+        return ranges.stream().flatMapToInt(range -> IntStream.range(range.getStart(), range.getEnd()));
     }
 
     private List<ChunkRange> refineRanges(Copy copy) {
