@@ -12,6 +12,9 @@ after the first backup. 0.7.0 had the same stall through `join_ids`, in any clus
 
 **Rejected.** Repeated fields instead of the two maps have the same bytes, but the next map would bring the stall back. A background thread would run protobuf's cyclic initializers beside the event loop.
 
+**Result.** `scripts/measure-jobs --rows-mib 600 --jobs backup move`, alternately on a quiet machine. Write p99 during the moves was 70, 67 and 48 ms for 0.7.0 (8c285cba), and 62, 55 and 56 for 90fe070f.
+The slowest write took 137, 113 and 114 ms, and 123, 101 and 84.
+
 **Cost.** The first `connect` of a JVM takes that much longer.
 
 **Wrong guesses.** The slowest write took about 200 ms in every run, which suggested one of four timers of that length. The confirmations of delete records and of changes were suspected too.
