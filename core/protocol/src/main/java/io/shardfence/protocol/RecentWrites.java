@@ -36,10 +36,9 @@ public final class RecentWrites {
 
     /** Leaves out lower sequences of the same writer where it can, because they began before {@code sequence}. */
     public long getConflictTime(long keyHash, long writer, long sequence) {
-        // A key may have been evicted before its latest write.
-        return Math.max(
-                getEntryConflictTime(EVICTED, writer, sequence),
-                getEntryConflictTime(offsets.get(keyHash), writer, sequence));
+        int entry = offsets.get(keyHash);
+        boolean runConflicts = writer != fields[entry + WRITER] || fields[entry + MAX_SEQUENCE] > sequence;
+        return Math.max(fields[entry + EARLIER_TIME], runConflicts ? fields[entry + RUN_TIME] : 0);
     }
 
     /** Returns an upper bound on the {@code passTime} of every write of the key. */
@@ -56,6 +55,8 @@ public final class RecentWrites {
         int entry = offsets.get(keyHash);
         if (entry == EVICTED) {
             entry = offsets.size() < MAX_KEY_COUNT ? allocateEntry() : evictOldestKey();
+            // The key may have been evicted before, but later evictions are those of other keys.
+            System.arraycopy(fields, EVICTED, fields, entry, FIELD_COUNT);
             fields[entry + KEY_HASH] = keyHash;
             offsets.put(keyHash, entry);
         } else {
@@ -64,11 +65,6 @@ public final class RecentWrites {
         linkAsNewest(entry);
         addToEntry(entry, writer, sequence, time);
         fields[entry + PASS_TIME] = passTime;
-    }
-
-    private long getEntryConflictTime(int entry, long writer, long sequence) {
-        boolean runConflicts = writer != fields[entry + WRITER] || fields[entry + MAX_SEQUENCE] > sequence;
-        return Math.max(fields[entry + EARLIER_TIME], runConflicts ? fields[entry + RUN_TIME] : 0);
     }
 
     private void addToEntry(int entry, long writer, long sequence, long time) {
@@ -93,7 +89,7 @@ public final class RecentWrites {
         return entry;
     }
 
-    /** Returns the emptied entry. */
+    /** Returns its entry, for reuse. */
     private int evictOldestKey() {
         int oldest = (int) fields[EVICTED + NEWER];
         unlinkEntry(oldest);
@@ -101,7 +97,6 @@ public final class RecentWrites {
         addToEntry(EVICTED, fields[oldest + WRITER], fields[oldest + MAX_SEQUENCE], fields[oldest + RUN_TIME]);
         raiseField(EVICTED + EARLIER_TIME, fields[oldest + EARLIER_TIME]);
         fields[EVICTED + PASS_TIME] = fields[oldest + PASS_TIME];
-        Arrays.fill(fields, oldest, oldest + FIELD_COUNT, 0);
         return oldest;
     }
 

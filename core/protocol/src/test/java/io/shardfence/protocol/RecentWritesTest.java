@@ -35,6 +35,27 @@ class RecentWritesTest {
     }
 
     @Test
+    void keyThatStaysInTheTableDoesNotConflictWithLaterEvictions() {
+        for (int key = 1; key <= 2 * RecentWrites.MAX_KEY_COUNT; key++) {
+            writes.addWrite(0, 1, key, 2L * key);
+            writes.addWrite(key, 2, key, 2L * key + 1);
+        }
+
+        assertThat(writes.getConflictTime(0, 1, Long.MAX_VALUE)).isZero();
+    }
+
+    @Test
+    void keyThatReturnsToTheTableConflictsWithItsEvictedWrite() {
+        for (int key = 0; key <= RecentWrites.MAX_KEY_COUNT; key++) {
+            writes.addWrite(key, 2, key, key + 1);
+        }
+
+        writes.addWrite(0, 1, 1, 2L * RecentWrites.MAX_KEY_COUNT);
+
+        assertThat(writes.getConflictTime(0, 1, Long.MAX_VALUE)).isPositive();
+    }
+
+    @Test
     void conflictTimeCoversEveryWriteThatMayHaveBegunLater() {
         Random random = new Random(1);
         Map<Long, List<Write>> history = new HashMap<>();
