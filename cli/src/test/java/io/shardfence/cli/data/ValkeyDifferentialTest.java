@@ -185,6 +185,8 @@ class ValkeyDifferentialTest {
         random = new Random(seed);
         shardfence.runCommand("HELLO", protocol);
         valkey.runCommand("HELLO", protocol);
+        // A first EXEC or DISCARD that follows plain writes would end an interrupted transaction, and get UNKNOWN.
+        compareReplies(List.of("EXEC"));
         for (int round = 0; round < ROUND_COUNT; round++) {
             tag = pickOne(TAGS);
             switch (random.nextInt(10)) {

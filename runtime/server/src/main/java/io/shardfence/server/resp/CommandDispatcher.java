@@ -21,12 +21,15 @@ final class CommandDispatcher {
 
     Execution dispatchCommand(String name, Request.Command command) {
         info.recordCommand();
+        boolean endsAppliedRest = replayCheck.endsAppliedRest(name);
         replayCheck.recordCommand(name, command);
         Reply refusal = handshake.findRefusal(name);
         if (!handshake.isAuthenticated() && !name.equals("AUTH") && !name.equals("HELLO")) {
             return Execution.createImmediate(Handshake.AUTH_REQUIRED);
         } else if (refusal != null) {
             return transaction.refuseCommand(Execution.createImmediate(refusal));
+        } else if (endsAppliedRest) {
+            return ReplayCheck.createAppliedRestError(name);
         } else if (name.equals("EXEC")) {
             return transaction.parseExec(command);
         } else if (name.equals("DISCARD")) {

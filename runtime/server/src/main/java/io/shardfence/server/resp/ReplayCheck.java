@@ -13,9 +13,10 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Recognizes the rest of a transaction whose MULTI was answered on an earlier connection. Lettuce reconnects by itself and sends such
- * a rest, whose writes look like plain ones until its EXEC arrives. So the first write of its connections waits for the input behind
- * it. That covers a client that sends EXEC promptly, and no router can cover all. See journal/bugs/resp-9.md.
+ * Recognizes the rest of a transaction whose MULTI was answered on an earlier connection. A client that reconnects by itself sends such
+ * a rest, whose writes look like plain ones until its EXEC arrives. So a connection's first write is checked against the input behind
+ * it. Lettuce sends such rests by default, so its first write also waits for that input. That covers a client that sends EXEC promptly,
+ * and no router can cover all. See journal/bugs/resp-9.md.
  */
 final class ReplayCheck {
     static final long WAIT_MS = 50;
@@ -44,6 +45,8 @@ final class ReplayCheck {
     private boolean isLettuce;
     /** The connection has begun a transaction or a write of its own, so no rest can follow. */
     private boolean isChecked;
+    /** A write has run as a plain one, and the connection has had no transaction command. */
+    private boolean mayHaveAppliedRest;
 
     private @Nullable GuardedWrite undecidedWrite;
 
@@ -79,9 +82,21 @@ final class ReplayCheck {
             // Frameworks append their own name to that of the library.
             isLettuce |= command.getKeyword(2).equals("LIB-NAME")
                     && command.getKeyword(3).startsWith("LETTUCE");
-        } else if (!isChecked) {
-            isChecked = isTransactionCommand(name);
+        } else if ((!isChecked || mayHaveAppliedRest) && isTransactionCommand(name)) {
+            isChecked = true;
+            mayHaveAppliedRest = false;
         }
+    }
+
+    /** Returns whether the command ends a rest that was not recognized in time. It must precede {@link #recordCommand}. */
+    boolean endsAppliedRest(String name) {
+        return mayHaveAppliedRest && isTransactionEnd(name);
+    }
+
+    /** An {@code ERR} would tell the client that its transaction had no effect. */
+    static Execution createAppliedRestError(String name) {
+        return Execution.createError("UNKNOWN " + name + " without MULTI: the earlier writes of this connection ran as plain ones;"
+                + " a client must not reconnect inside a transaction");
     }
 
     /** Returns whether the unparsed input must be kept, because it decides how a command runs. */
@@ -96,14 +111,20 @@ final class ReplayCheck {
 
     /** Returns an execution that runs {@code parsed}, or that of {@code onReplay} if the command belongs to an earlier MULTI. */
     Execution guardCommand(ParsedCommand parsed, Supplier<Execution> onReplay) {
-        if (isChecked
-                || !isLettuce
-                || !(parsed instanceof RowCommand rows && rows.steps().stream().anyMatch(Steps::isWrite))) {
+        if (isChecked || !(parsed instanceof RowCommand rows && rows.steps().stream().anyMatch(Steps::isWrite))) {
             return parsed.createExecution();
+        } else if (!isLettuce) {
+            return finishCheck(scanInput(unparsedInput.get().slice()), parsed, onReplay);
         }
         undecidedWrite = new GuardedWrite(parsed, onReplay);
         undecidedWrite.startWait();
         return undecidedWrite;
+    }
+
+    private Execution finishCheck(ScanResult result, ParsedCommand parsed, Supplier<Execution> onReplay) {
+        isChecked = true;
+        mayHaveAppliedRest = result != ScanResult.REST;
+        return mayHaveAppliedRest ? parsed.createExecution() : onReplay.get();
     }
 
     private int getInputBytes() {
@@ -173,8 +194,7 @@ final class ReplayCheck {
                 startWait();
                 return null;
             }
-            isChecked = true;
-            return result == ScanResult.REST ? onReplay.get() : parsed.createExecution();
+            return finishCheck(result, parsed, onReplay);
         }
 
         private boolean isInputArriving(ScanResult result) {
@@ -202,7 +222,11 @@ final class ReplayCheck {
     }
 
     private static boolean isTransactionCommand(String name) {
-        return name.equals("WATCH") || name.equals("MULTI") || name.equals("EXEC") || name.equals("DISCARD");
+        return name.equals("WATCH") || name.equals("MULTI") || isTransactionEnd(name);
+    }
+
+    private static boolean isTransactionEnd(String name) {
+        return name.equals("EXEC") || name.equals("DISCARD");
     }
 
     /** Consumes {@code input}. */
@@ -226,7 +250,7 @@ final class ReplayCheck {
                     String name = input.toString(input.readerIndex(), byteCount, StandardCharsets.ISO_8859_1)
                             .toUpperCase(Locale.ROOT);
                     if (isTransactionCommand(name)) {
-                        return name.equals("EXEC") || name.equals("DISCARD") ? ScanResult.REST : ScanResult.NO_REST;
+                        return isTransactionEnd(name) ? ScanResult.REST : ScanResult.NO_REST;
                     }
                 }
                 input.skipBytes(byteCount + 2);

@@ -137,6 +137,32 @@ class InterruptedTransactionTest {
         assertThat(connection.readReplies()).startsWith("+OK\r\n+OK\r\n");
     }
 
+    @ParameterizedTest
+    @CsvSource({"EXEC, -EXECABORT", "DISCARD, +OK"})
+    void restThatArrivesWholeFromAnyClientHasNoEffect(String lastCommand, String expectedReply) {
+        assertThat(connection.exchangeBytes(WRITE + WRITE + encodeCommand(lastCommand)))
+                .startsWith("+QUEUED\r\n+QUEUED\r\n" + expectedReply);
+        assertThat(connection.keyspace.rows).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"EXEC", "DISCARD"})
+    void endOfARestThatHasRunIsUnknown(String lastCommand) {
+        assertThat(connection.exchangeBytes(WRITE)).isEqualTo("+OK\r\n");
+
+        assertThat(connection.runCommand(lastCommand)).startsWith("-UNKNOWN");
+        assertThat(connection.runCommand(lastCommand)).startsWith("-ERR " + lastCommand + " without MULTI");
+    }
+
+    @Test
+    void transactionAfterAPlainWriteIsNoRest() {
+        connection.exchangeBytes(WRITE);
+        connection.runCommand("WATCH", "{tag}key");
+
+        assertThat(connection.exchangeBytes("MULTI\n" + WRITE + "EXEC\nEXEC\n"))
+                .isEqualTo("+OK\r\n+QUEUED\r\n*1\r\n+OK\r\n-ERR EXEC without MULTI\r\n");
+    }
+
     /** Until the EXEC, the router receives exactly what a client with one plain write sends. */
     @Test
     void restWhoseExecComesLateHasNoEffect() {
