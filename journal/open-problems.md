@@ -141,7 +141,7 @@ Since 0.6.2, a full backup takes 45% more CPU time and a `SET` about half more, 
 
 Since 0.7.0:
 
-- After a router's stall, [more RESP writes fail](bugs/resp-at-full-size.md).
+- After a router's stall, the conflicting RESP writes of a stream above 0.6 MB/s [fail](bugs/known-2.md) where 0.7.0 could lose a write.
 - On `archive`, the slowest stop without a fault took 119 to 187 ms in three of four runs, against at most 76.
 Stops among 400 processes took about 1 s, against 0.2 s before nodes were verified, on another saturated machine. On one machine the two builds took 1.75 and 0.99 s, once each. The cause is unknown.
 

@@ -17,7 +17,7 @@ The same delay arises without a stall, when a connection does not read because i
 | Accept output while a connection has no memory to read on | This was the first fix, because each failed write stops its reading for 1.8 s, which is a new delay. But a half-close behind that input stayed hidden, and its writes could undo later ones. |
 
 **Cost.** After such a delay, the conflicting writes of a stream between 0.6 and about 8 MB/s fail as `UNAVAILABLE` until it has delivered 8 MiB and the receive buffer: by calculation 2 to 20 s. After a failover or a move every write counts as conflicting.
-That calculation missed the round trip: at 46 ms, [110 kB/s suffice](resp-at-full-size.md).
+That calculation missed the round trip: at 46 ms, 110 kB/s sufficed, until [slow streams got a proof](resp-at-full-size.md).
 Before, a stream with a byte to withhold had no errors. On loopback, the proof for a client that waits for its replies takes 115 ms instead of 10 ms, in the second after a stall.
 
 The last option's rejection costs most. By calculation, the conflicting writes of a deep pipeline on a router that uses a quarter of its memory fail, one window per timeout, until it pauses or the memory is free, which can take minutes. A test then showed that it needs no failover, and [merged-1](merged-1.md) has the fix.

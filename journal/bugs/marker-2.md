@@ -104,3 +104,5 @@ So w must fail in A, and so must each later conflicting write that can have been
 one interval then has less than 16 KiB, which counts as the network's delay.
 
 [known-2](known-2.md) has since chosen the error wherever the router has caused the delay, also with a byte to withhold or with less than 16 KiB in an interval.
+
+A stream below 5 Mbit/s that arrives in short segments [now has a proof](resp-at-full-size.md#fix) at any round trip. Run B is then one on a link slower than the router supports, and Linux does not segment most backlogs in that way.

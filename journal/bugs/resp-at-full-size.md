@@ -1,6 +1,6 @@
-# One slow router failed and delayed the RESP writes at full size
+# resp-at-full-size: one slow router failed and delayed the RESP writes at full size
 
-**Open.** It is [marker-2](marker-2.md), with a trigger that the fix of [known-2](known-2.md) has widened. So it is a regression from 0.7.0.
+It was [marker-2](marker-2.md), with a trigger that the fix of [known-2](known-2.md) had widened, and so a regression from 0.7.0. The fix has not run at full size.
 
 **Found by** the run with 400 servers at b10d680c, on machines with 13 to 16% of stolen time. RESP failed 372 operations during a rebalance with stops, 317 during drains, 445 during a backup, and 4,933 around a zone's power loss.
 [0.7.0](../measurements/full-size-0.7.0.md) had 9, 0, 139 and 710 on quieter machines. The Java clients failed none, and every history passed its check.
@@ -39,29 +39,74 @@ One connection with a fake clock and that stream, a stall of 300 ms, and a proof
 | Round trip | 1 to 40 ms | 50 ms | 60 ms | 76 ms | 120 ms |
 |---|---|---|---|---|---|
 | 0.7.0 | 0 | 0 | 0 | 0 | 68 |
-| This build | 0 | 1,209 | 1,209 | 1,209 | 1,369 |
+| b10d680c | 0 | 1,209 | 1,209 | 1,209 | 1,369 |
 | Either, with a stall of 200 ms | 0 | 0 | 0 | 0 | 68 |
-| The attempt below | 0 | 0 | 0 | 0 | 168 |
+| The first attempt | 0 | 0 | 0 | 0 | 168 |
 
 On real processes, `bench --protocol resp` sent 4,300 writes of 1 kB a second to four servers. A TUN device delayed one of the 48 connections by 60 ms, for which the kernel estimated 75 to 87 ms. Two such clusters shared 8 cores, and were overloaded at first.
 
 | Failed operations | Eight `SIGSTOP`s of 300 ms, without the delay | The delay, and one such stop of its router; two runs |
 |---|---|---|
 | 0.7.0 | 0 | 0 and 0 |
-| This build | 0 | 989 and 696 |
-| The attempt below | | 85 and 657 |
+| b10d680c | 0 | 989 and 696 |
+| The first attempt | | 85 and 657 |
 
-## Why it stays open
+## Failed attempts
 
 | Attempt | Result |
 |---|---|
 | A wrong guess: the read delay of a deep pipeline keeps the intervals from being quiet | Its test passed without a change. A connection that needs a proof reads on. |
-| Forget the stall after four consecutive intervals below 5 Mbit/s and 64 KiB each, which outlast slow start | The scripts of known-2 and merged-1 passed, but real processes still failed writes, for a reason that was not traced. It also accepts a half-closed backlog on a distant link that is slow or loses packets, which this build refuses. Not kept. |
+| Forget the stall after four consecutive intervals below 5 Mbit/s and 64 KiB each, which outlast slow start | The scripts of known-2 and merged-1 passed, but real processes still failed writes, for a reason that was not traced. It also accepts a half-closed backlog on a distant link that is slow or loses packets, which b10d680c refuses. Not kept. |
 
-Any proof that accepts this stream also accepts a half-closed backlog of its rate, as [marker-2](marker-2.md#no-design-avoids-both-the-error-and-the-lost-write) shows.
-Not tried: a shorter wait in the key's queue for a connection whose last proof has failed. That would spare the other connections, at no cost in safety.
+## Fix
 
-**Test.** `StalledStreamTest.streamIsProvedAfterAStallAtALongRoundTrip` is expected to fail. Its assertion holds in 0.7.0.
+[marker-2](marker-2.md#no-design-avoids-both-the-error-and-the-lost-write) shows that a proof of this stream also accepts a backlog that arrives in the same packets. But a backlog does not. A kernel that has more to send fills its segments,
+and this stream has one short segment for each write. So an interval now also counts as quiet if all of these hold:
+
+- Its input is below 5 Mbit/s and 128 KiB, and no poll has read 16 KiB.
+- Three quarters of that input came in polls whose length is no multiple of the segment size.
+
+Two such intervals end the suspicion, so the connection's writes need no further proofs. The first attempt took four, and a write's wait at its leader ends after 1.2 s.
+
+The segments alone would be no proof. By reading of Linux's sender, a thread that writes to several sockets in turn fills each buffer with 17 writes, and each buffer ends with a short segment. A backlog of tiny commands can thus have only short ones.
+The rate limit keeps that case within what the manual already excludes, a backlog that arrives below 10 Mbit/s.
+
+On real processes, one connection sent that stream through a TUN device that added the round trip, and its router was stopped for 300 ms. Six other connections wrote the same Zipf keys.
+These are single runs of about 1,500 and 9,200 writes, at a load of 100 to 240 on 32 cores.
+
+| Round trip | Build | The stream's errors; median | The others' errors; median |
+|---|---|---|---|
+| 60 ms | 0.7.0 | 0; 0.53 s | 0; 0.28 s |
+| | Before | 786; 1.88 s | 0; 1.23 s |
+| | After | 0; 0.07 s | 7, all while the cluster started; 0.01 s |
+| 120 ms | 0.7.0 | 0; 1.16 s | 0; 0.85 s |
+| | Before | 851; 1.95 s | 49; 1.34 s |
+| | After | 0; 0.15 s | 0; 0.03 s |
+| 250 ms | 0.7.0 | 347; 2.03 s | 11; 1.12 s |
+| | After | 26; 0.26 s | 0; 0.01 s |
+
+Half-closed backlogs behind a stall undid nothing in 72 trials before and 72 after: at 60 ms and 1 to 10 Mbit/s, with segments of 1.4 and 64 kB, written whole or one command at a time.
+
+**Cost.** One division for each poll.
+
+**What remains** is marker-2. With 0.95 MB/s on loopback, a quarter of the stream's writes failed, for 9 s after the stall. The others' median was 0.38 s.
+A stream whose writes all have one size above 1,300 bytes and fit into one segment looks like a backlog too, because the kernel takes that size for the segment size.
+
+Failing such a stream's writes at once would spare the other writers. It was written and not kept, by reasoning: a bulk loader on a slow link would then fail all that it sends, and not one window for each timeout.
+
+**Tests.** `StalledStreamTest`.
+
+## Does a key that nobody else writes need a proof?
+
+The loader's keys were its own, but its 48 connections shared them, so those conflicts were real: to a router, another connection is another client. With private keys, the run above had no error before the fix either.
+
+A conflict is false in three cases.
+
+| Case | Can it be ruled out exactly? |
+|---|---|
+| The key is in the table of recent writes, which has since evicted other keys | Yes, and it now is. An entry starts with the bound of the keys evicted so far, instead of sharing that bound for good. `RecentWritesTest.keyThatStaysInTheTableDoesNotConflictWithLaterEvictions` shows it. |
+| The key is not in the table, which has evicted a write from after the last proof | Not in bounded memory. The router or leader would need the set of all keys written since the oldest proof of any connection. This is the conflict of [merged-1](merged-1.md). |
+| The shard has a new leader, or the chunk a new owner | Only if followers kept the table too, and moves transferred it. That adds its cost to every replica's every write, and was not built. |
 
 ## The 1,692 shard elections
 

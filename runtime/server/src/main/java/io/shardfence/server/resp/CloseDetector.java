@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The last two, and a socket that stays nearly empty, do not rule out a closed socket on a slow link: it sends its backlog like a
  * live stream, and after a half-close it accepts output. That is accepted while only the network can have delayed the close. Once the
- * router has, only the second proof counts, and input that is too slow for the backlog of any supported link.
+ * router has, only the second proof counts, and input that is too slow for the backlog of any supported link. Over a long round
+ * trip that can be a stream, if it arrives in short segments.
  *
  * <p>Only the end of an interval counts, and intervals do not overlap: a sender in TCP's slow start leaves the socket empty for
  * most of each round trip, so more frequent checks would miss a backlog.
@@ -55,6 +56,9 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
 
     /** 10 Mbit/s. A backlog that arrives more slowly counts as delayed by the network. */
     private static final int MIN_LINK_BYTES_PER_MS = 1_250;
+
+    /** A backlog has a short segment too, at the end of each buffer of its sender's kernel. */
+    private static final double MIN_SHORT_SEGMENT_SHARE = 0.75;
 
     private static final int INTERVAL_ROUND_TRIPS = 3;
     /** In its first interval, a sender in slow start can deliver less than MAX_STREAM_BYTES. */
@@ -84,6 +88,11 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
     private long lastPollBytes;
 
     private long previousPollBytes;
+    /** {@link TcpState#inputSegmentBytes} at the latest check. */
+    private int segmentBytes;
+    /** The input of the polls that have read a segment shorter than {@link #segmentBytes}. */
+    private long shortSegmentPollBytes;
+
     private long suspicionCount;
     /** The receive window may have been closed since the socket last stayed empty. */
     private boolean hasBacklog;
@@ -105,7 +114,7 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
     private long readingCheckNs;
     private boolean wasReading = true;
 
-    /** The length and the input of the latest consecutive intervals in which the socket stayed nearly empty. */
+    /** The length and the input of the latest consecutive intervals in which the socket stayed nearly empty, or had a slow stream. */
     private long quietMs;
 
     private long quietBytes;
@@ -142,6 +151,7 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
             boolean isReading,
             long suspicionCount,
             long readBytes,
+            long shortSegmentPollBytes,
             long pollingMs,
             long writeCount,
             boolean isWriting,
@@ -187,6 +197,7 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
             previousPollBytes = lastPollBytes;
             lastPollBytes = readBytes - pollStartBytes;
             pollStartBytes = readBytes;
+            shortSegmentPollBytes += segmentBytes > 0 && lastPollBytes % segmentBytes != 0 ? lastPollBytes : 0;
         }
         context.fireChannelReadComplete();
     }
@@ -300,6 +311,7 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
                 channel.config().isAutoRead(),
                 suspicionCount,
                 readBytes,
+                shortSegmentPollBytes,
                 pollingMs,
                 replies.getWriteCount(),
                 replies.isWriting(),
@@ -316,7 +328,9 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
 
     /** The checks are 10 to 20 ms apart, and one of them ends the interval. */
     private void startInterval(CheckStart start) {
-        long intervalMs = getIntervalMs(tcpStateReader.apply(channel));
+        TcpState state = tcpStateReader.apply(channel);
+        segmentBytes = state.inputSegmentBytes();
+        long intervalMs = getIntervalMs(state);
         // A proof may begin within an interval, and a busy socket is not empty at the end of each.
         caller.setProofDelayMs((int) ((FAST_STREAM_INTERVAL_COUNT + 2) * intervalMs + 10 * MIN_INTERVAL_MS));
         long checkCount = intervalMs / MIN_INTERVAL_MS;
@@ -355,9 +369,10 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
 
     /** The last poll has shown how the client's kernel reacted to all that the router had done before {@code start}. */
     private void checkDisjointInterval(CheckStart start, CheckStart lastPollStart) {
-        if (!hasStayedEmpty(start)) {
+        boolean hasStayedEmpty = hasStayedEmpty(start);
+        if (!hasStayedEmpty && !isSenderLimited(start)) {
             resetQuietIntervals();
-        } else if (!mayHideDelayedClose() || addQuietInterval(start)) {
+        } else if ((hasStayedEmpty && !mayHideDelayedClose()) || addQuietInterval(start)) {
             withdrawAbandonment();
             return;
         }
@@ -424,12 +439,25 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
         TcpState state = tcpStateReader.apply(channel);
         quietMs += getIntervalMs(state);
         quietBytes += readBytes - start.readBytes();
-        if (quietMs < getIntervalMs(state) + 2L * state.inputSegmentBytes() / MIN_LINK_BYTES_PER_MS) {
+        if ((quietMs - getIntervalMs(state)) * MIN_LINK_BYTES_PER_MS < 2L * state.inputSegmentBytes()) {
             return false;
         }
         boolean isBelowLinkRate = quietBytes < quietMs * MIN_LINK_BYTES_PER_MS / 2;
         resetQuietIntervals();
         return isBelowLinkRate;
+    }
+
+    /**
+     * Returns whether the interval's input was too slow for the backlog of a supported link, and came from a sender whose queue kept
+     * running empty. Over a long round trip, such a stream delivers more than MIN_BACKLOG_BYTES. So does a backlog that its congestion
+     * window limits, but that arrives in full segments.
+     */
+    private boolean isSenderLimited(CheckStart start) {
+        long byteCount = readBytes - start.readBytes();
+        long maxBytes = getIntervalMs(tcpStateReader.apply(channel)) * MIN_LINK_BYTES_PER_MS / 2;
+        return hasKeptWindowOpen(start)
+                && byteCount < Math.min(maxBytes, MAX_STREAM_BYTES)
+                && shortSegmentPollBytes - start.shortSegmentPollBytes() > byteCount * MIN_SHORT_SEGMENT_SHARE;
     }
 
     private void resetQuietIntervals() {
@@ -471,9 +499,11 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
     }
 
     private boolean hasStayedEmpty(CheckStart start) {
-        return start.isReading()
-                && start.suspicionCount() == suspicionCount
-                && readBytes - start.readBytes() < MIN_BACKLOG_BYTES;
+        return hasKeptWindowOpen(start) && readBytes - start.readBytes() < MIN_BACKLOG_BYTES;
+    }
+
+    private boolean hasKeptWindowOpen(CheckStart start) {
+        return start.isReading() && start.suspicionCount() == suspicionCount;
     }
 
     /** A link that loses acknowledgments would lose a close or a reset too. */

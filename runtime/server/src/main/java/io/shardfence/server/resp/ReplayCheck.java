@@ -95,8 +95,9 @@ final class ReplayCheck {
 
     /** An {@code ERR} would tell the client that its transaction had no effect. */
     static Execution createAppliedRestError(String name) {
-        return Execution.createError("UNKNOWN " + name + " without MULTI: the earlier writes of this connection ran as plain ones;"
-                + " a client must not reconnect inside a transaction");
+        return Execution.createError(
+                "UNKNOWN " + name + " without MULTI: the earlier writes of this connection ran as plain ones;"
+                        + " a client must not reconnect inside a transaction");
     }
 
     /** Returns whether the unparsed input must be kept, because it decides how a command runs. */
@@ -111,7 +112,8 @@ final class ReplayCheck {
 
     /** Returns an execution that runs {@code parsed}, or that of {@code onReplay} if the command belongs to an earlier MULTI. */
     Execution guardCommand(ParsedCommand parsed, Supplier<Execution> onReplay) {
-        if (isChecked || !(parsed instanceof RowCommand rows && rows.steps().stream().anyMatch(Steps::isWrite))) {
+        if (isChecked
+                || !(parsed instanceof RowCommand rows && rows.steps().stream().anyMatch(Steps::isWrite))) {
             return parsed.createExecution();
         } else if (!isLettuce) {
             return finishCheck(scanInput(unparsedInput.get().slice()), parsed, onReplay);

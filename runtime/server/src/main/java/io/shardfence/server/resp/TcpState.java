@@ -11,7 +11,7 @@ import java.nio.ByteOrder;
  *
  * @param hasUnacknowledgedOutput the kernel has sent output that the client has not acknowledged
  * @param hasUnsentOutput the kernel holds output that it has not sent, as when the client's receive window is closed
- * @param inputSegmentBytes the kernel's estimate of the largest segment that the client sends, or 0 if unknown
+ * @param inputSegmentBytes an estimate of the full segments in which the client would send a backlog, or 0 if unknown
  */
 record TcpState(
         boolean isEstablished,
@@ -23,8 +23,12 @@ record TcpState(
         int inputSegmentBytes) {
     private static final int TCP_ESTABLISHED = 1;
 
+    /** The kernel takes repeated short segments of one size for full ones. No path has smaller full segments than this, or than its MSS. */
+    private static final int MIN_SEGMENT_BYTES = 1_300;
+
     // The offsets in Linux's struct tcp_info. Netty's EpollTcpInfo lacks tcpi_notsent_bytes.
     private static final int STATE_OFFSET = 0;
+    private static final int SND_MSS_OFFSET = 16;
     private static final int RCV_MSS_OFFSET = 20;
     private static final int UNACKED_OFFSET = 24;
     private static final int LAST_DATA_SENT_OFFSET = 44;
@@ -45,7 +49,7 @@ record TcpState(
                     info.getInt(NOTSENT_BYTES_OFFSET) != 0,
                     Integer.toUnsignedLong(info.getInt(LAST_DATA_SENT_OFFSET)),
                     Integer.toUnsignedLong(info.getInt(LAST_ACK_RECV_OFFSET)),
-                    info.getInt(RCV_MSS_OFFSET));
+                    Math.max(info.getInt(RCV_MSS_OFFSET), Math.min(info.getInt(SND_MSS_OFFSET), MIN_SEGMENT_BYTES)));
         }
         return new TcpState(channel.isActive(), 0, false, false, Long.MAX_VALUE, Long.MAX_VALUE, 0);
     }

@@ -3,9 +3,10 @@ package io.shardfence.server.resp;
 import static io.shardfence.server.resp.TestConnection.encodeCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shardfence.fakes.KnownBugs;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -15,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StalledStreamTest {
     private static final String WRITE = encodeCommand("SET", "key", "v".repeat(1_180));
     private static final long WRITE_INTERVAL_MS = 11;
+    private static final int SEGMENT_BYTES = 1_448;
 
     private final TestConnection connection = new TestConnection(1, null);
     private boolean isProved;
@@ -41,22 +43,74 @@ class StalledStreamTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {50, 76})
+    @ValueSource(longs = {50, 76, 120, 288})
     void streamIsProvedAfterAStallAtALongRoundTrip(long roundTripMs) {
         requestProofAfterStall(roundTripMs, 300);
 
-        KnownBugs.expectFailure("marker-2", () -> assertThat(isProved).isTrue());
+        assertThat(isProved).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 50, 76, 120})
+    void firstWriteAfterAStallIsProvedBeforeItsTimeout(long roundTripMs) {
+        stallRouter(roundTripMs, 300);
+        connection.keyspace.lastCaller.runAfterProof(() -> isProved = true);
+        assertThat(isProved).isFalse();
+
+        streamWrites(Keyspace.TIMEOUT_MS * 2 / 3);
+
+        assertThat(isProved).isTrue();
+    }
+
+    /** A congestion window limits it to 130 to 530 kB/s. In the last case, each kernel buffer of 15 segments ends with a short one. */
+    @ParameterizedTest
+    @CsvSource({"50, 1, 11, 0", "76, 2, 11, 0", "120, 4, 11, 0", "76, 1, 6, 15"})
+    void slowBacklogInFullSegmentsIsNotProved(long roundTripMs, int segmentCount, long gapMs, int bufferSegmentCount) {
+        stallRouter(roundTripMs, 300);
+        connection.keyspace.lastCaller.runAfterProof(() -> isProved = true);
+        String backlog = WRITE.repeat(2_000);
+
+        for (int pollIndex = 1, offset = 0; pollIndex <= 400; pollIndex++) {
+            boolean isShort = bufferSegmentCount > 0 && pollIndex % bufferSegmentCount == 0;
+            int endOffset = offset + (isShort ? SEGMENT_BYTES / 2 : segmentCount * SEGMENT_BYTES);
+            connection.runLoop(gapMs);
+            connection.exchangeBytes(backlog.substring(offset, endOffset));
+            offset = endOffset;
+        }
+
+        assertThat(isProved).isFalse();
+    }
+
+    /** A link of 10 Mbit/s can deliver a backlog in short segments too, if its client has written each command by itself. */
+    @ParameterizedTest
+    @ValueSource(longs = {10, 50, 120})
+    void backlogInShortSegmentsAtTheSlowestLinkRateIsNotProved(long roundTripMs) {
+        stallRouter(roundTripMs, 300);
+        connection.keyspace.lastCaller.runAfterProof(() -> isProved = true);
+
+        for (int elapsedMs = 0; elapsedMs < 3_000; elapsedMs++) {
+            connection.runLoop(1);
+            connection.exchangeBytes(WRITE);
+        }
+
+        assertThat(isProved).isFalse();
     }
 
     /** Requests the proof 5 s after the stall, and streams on for a write's timeout. */
     private void requestProofAfterStall(long roundTripMs, long stallMs) {
-        connection.roundTripMs = roundTripMs;
-        connection.runLoop(1);
-        connection.stallLoop(stallMs);
-        connection.sendBytes(WRITE.repeat((int) (stallMs / WRITE_INTERVAL_MS)));
+        stallRouter(roundTripMs, stallMs);
         streamWrites(5_000);
         connection.keyspace.lastCaller.runAfterProof(() -> isProved = true);
         streamWrites(Keyspace.TIMEOUT_MS);
+    }
+
+    /** Ends when the router has started the writes that arrived during the stall. */
+    private void stallRouter(long roundTripMs, long stallMs) {
+        connection.tcpState =
+                new TcpState(true, TimeUnit.MILLISECONDS.toMicros(roundTripMs), false, false, 0, 0, SEGMENT_BYTES);
+        connection.runLoop(1);
+        connection.stallLoop(stallMs);
+        connection.exchangeBytes(WRITE.repeat((int) (stallMs / WRITE_INTERVAL_MS)));
     }
 
     private void streamWrites(long durationMs) {
