@@ -36,7 +36,7 @@ A replica move reads its shard on four replicas before it ends, instead of on th
 ## Not covered
 
 `new_replicas.pml` has the rule, but not this pass. The simulator's campaigns run it in every replica move.
-A leaving voter that is down at the moment of the promotion is deleted uncompared when it returns. The row is then lost only if the third replica is lost too, before the pass that follows.
+A leaving voter that is down at the moment of the promotion is not compared. It [keeps its rows](../bugs/known-9.md) until its successor has been.
 
 ## Two learners
 

@@ -15,9 +15,10 @@ byte maxFlips;
 byte maxDrops; /* A drop, a rebuild from that replica and a flip on the third leave no right row. */
 byte maxRebuilds = 1; /* besides those of the scrub */
 byte maxDisputedRebuilds; /* further ones, while the row is disputed */
+bool keepsFormerRow; /* A good row that a rebuild replaces stays on its server. No copy runs, since it can send a wrong row after two rebuilds. */
 
 mtype = {
-  NoWrongRowMoves, NoFalseMismatch, NoFlippedRowSpreads, GoodRowSurvives,
+  NoWrongRowMoves, NoFalseMismatch, NoFlippedRowSpreads, GoodRowSurvives, LastCopyIsKept,
   MoveFollowsRepair, ChecksumsOutvoteMajority /* reachability goals */
 };
 mtype = {
@@ -26,7 +27,9 @@ mtype = {
   confirmer_reads_later,   /* it reads whatever it has applied by then */
   unchecked_rebuild,       /* a snapshot's rows are not checked */
   copy_outvotes_original,  /* the scrub counts replicas, not origins */
-  copies_end_dispute       /* a dispute ends when rebuilds have made all replicas copies of one */
+  copies_end_dispute,      /* a dispute ends when rebuilds have made all replicas copies of one */
+  uncompared_deletion,     /* a replaced voter deletes its row without the leader's verdict */
+  copies_release_row       /* the verdict omits that the compared replicas were copies of one */
 };
 
 /* A row is MISSING, FLIPPED, or the number of writes that it reflects, plus FIRST_VALUE. */
@@ -40,6 +43,8 @@ byte appliedWrites[REPLICAS];
 byte rows[REPLICAS];
 byte origins[REPLICAS];      /* ReplicaOrigin */
 bool isDisputed, hadMismatch, isSent;
+bool hasFormerRow;           /* FormerReplicas */
+bool hadSingleOrigin;        /* ScrubProgress.single_origin_step_count has changed since then */
 
 bool hasStep;                /* ExportStep, which follows stepWrites writes in the log */
 byte stepWrites, exporter, confirmer;
@@ -55,7 +60,7 @@ byte each, rightRow;           /* temporaries */
 
 #define hasIndependentPeer(n) (origins[next(n)] != origins[n] || origins[previous(n)] != origins[n])
 #define canConfirm(n, other) (origins[n] != origins[other] || !hasIndependentPeer(n) || HAS_RACE(copy_confirms_source))
-#define canBeginStep(n, other) (!hasStep && !isSent && !isDisputed && canConfirm(n, other))
+#define canBeginStep(n, other) (!keepsFormerRow && !hasStep && !isSent && !isDisputed && canConfirm(n, other))
 inline BeginStep(first, second) {
   printf("STEP BeginStep exporter=%d confirmer=%d\n", first, second);
   hasStep = true;
@@ -110,6 +115,7 @@ inline Rebuild(rebuilt, source) {
   printf("STEP Rebuild replica=%d source=%d\n", rebuilt, source);
   check(NoFlippedRowSpreads, rows[source] != FLIPPED);
   rebuildCount++;
+  hasFormerRow = hasFormerRow || (keepsFormerRow && isGood(rebuilt));
   copyReplica(rebuilt, source)
 }
 
@@ -130,6 +136,7 @@ inline Decide(n) {
   check(GoodRowSurvives, isGood(n) || !(isGood(next(n)) || isGood(previous(n))));
   markGoal(ChecksumsOutvoteMajority, rows[next(n)] == FLIPPED && rows[previous(n)] == FLIPPED);
   rightRow = rows[n];
+  hadSingleOrigin = hadSingleOrigin || (hasFormerRow && origins[0] == origins[1] && origins[1] == origins[2]);
   if
   :: rows[next(n)] == rightRow && rows[previous(n)] == rightRow -> FOR_EACH(each, REPLICAS) { origins[each] = each }
   :: else ->
@@ -138,6 +145,17 @@ inline Decide(n) {
   fi;
   rightRow = 0;
   isDisputed = false
+}
+
+/* ---- The row of a replaced voter: FormerReplicas. After a pass of copies only an operator deletes it. ---- */
+
+#define areAllCompared (origins[0] == 0 && origins[1] == 1 && origins[2] == 2 && !isDisputed)
+#define canDeleteFormerRow (hasFormerRow && \
+  (HAS_RACE(uncompared_deletion) || (areAllCompared && (!hadSingleOrigin || HAS_RACE(copies_release_row)))))
+inline DeleteFormerRow() {
+  printf("STEP DeleteFormerRow\n");
+  check(LastCopyIsKept, isGood(0) || isGood(1) || isGood(2));
+  hasFormerRow = false
 }
 
 /* ---- Drivers ---- */
@@ -161,6 +179,7 @@ proctype Leader() {
   do
   :: ACTION(writeCount < maxWrites, printf("STEP Write\n"); writeCount++)
   :: ACTION(canCompare, CompareDigests())
+  :: ACTION(canDeleteFormerRow, DeleteFormerRow())
   :: ACTION(needsOperator && areAllCurrent && isGood(0) && isGood(1) && isGood(2), printf("STEP DeleteSavedRows\n"); isDisputed = false)
   :: ACTION(hasStep, printf("STEP AbandonStep\n"); EndStep())
   :: ACTION(areAllCurrent && !isRight(0) && !isRight(1) && !isRight(2), printf("STEP LeaveUndecided\n"); isDisputed = true)

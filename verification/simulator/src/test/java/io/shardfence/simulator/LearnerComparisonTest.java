@@ -1,11 +1,11 @@
 package io.shardfence.simulator;
 
+import io.shardfence.fakes.FakeNetwork;
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.checker.OperationType;
 import io.shardfence.fakes.Commands;
-import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.Command;
@@ -176,13 +176,8 @@ class LearnerComparisonTest extends WrongRowScenario {
     @Test
     void voterThatWasDownAtThePromotionKeepsItsRowsUntilAComparison() {
         startWithMissingRow(1);
-        cluster.getNetwork()
-                .addFilter(
-                        (sender, receiver, lane, message) -> !message.getScrub().hasRequestsPass());
-        SimulatedNode leavingVoter = goodReplicas.get(0);
-        leavingVoter.getProcess().crash();
-        removeServer(leavingVoter);
-        waitUntilReplaced(List.of(leavingVoter));
+        dropComparisonRequests();
+        SimulatedNode leavingVoter = replaceCrashedVoter(0);
         goodReplicas.get(1).getProcess().crash();
         assertThat(getReplicas().stream().filter(SimulatedNode::isRunning))
                 .hasSize(2)
@@ -192,15 +187,69 @@ class LearnerComparisonTest extends WrongRowScenario {
         assertThat(readRows(leavingVoter, 0)).isEqualTo(expected);
         simulation.getScheduler().runFor(60_000);
 
-        boolean keepsRows = readRows(leavingVoter, 0).equals(expected)
-                || leavingVoter.getDisk().hasDiscardedStores()
-                || leavingVoter.getDisk().hasArchivedDiscardedStores()
-                || !leavingVoter.getDisk().getSavedRows().isEmpty();
-        KnownBugs.expectFailure(
-                "known-9",
-                () -> assertThat(keepsRows)
-                        .as("the voter has %d rows", readRows(leavingVoter, 0).size())
-                        .isTrue());
+        assertThat(leavingVoter.getDisk().hasDiscardedStores()).isTrue();
+        leavingVoter.getProcess().crash();
+        leavingVoter.start();
+        simulation.getScheduler().runFor(10_000);
+        assertThat(leavingVoter.getDisk().hasDiscardedStores()).isTrue();
+    }
+
+    @Test
+    void formerVoterArchivesItsRowsIfAllVotersWereCopiedFromOneMeanwhile() {
+        startWithMissingRow(1);
+        FakeNetwork.MessageFilter filter = dropDigests();
+        SimulatedNode leavingVoter = replaceCrashedVoter(0);
+        replaceCrashedVoter(1);
+        cluster.getNetwork().removeFilter(filter);
+        waitForSpare();
+
+        leavingVoter.start();
+
+        simulation.waitUntil("the rows are archived", () -> leavingVoter.getDisk().hasArchivedDiscardedStores());
+    }
+
+    @Test
+    void formerVoterDeletesItsRowsAfterTheComparisonOfItsSuccessor() {
+        startWithMissingRow(1);
+        simulation.runOperations(OperationType.SET, simulation.getAllKeys());
+        FakeNetwork.MessageFilter filter = dropDigests();
+        SimulatedNode leavingVoter = replaceCrashedVoter(0);
+        leavingVoter.start();
+        simulation.getScheduler().runFor(30_000);
+        assertThat(leavingVoter.getDisk().hasDiscardedStores()).isTrue();
+
+        cluster.getNetwork().removeFilter(filter);
+
+        simulation.waitUntil("the rows are deleted", () -> !leavingVoter.getDisk().hasDiscardedStores());
+        assertThat(leavingVoter.getDisk().hasArchivedDiscardedStores()).isFalse();
+    }
+
+    @Test
+    void voterThatWasComparedWithItsSuccessorKeepsNoRows() {
+        startWithMissingRow(1);
+        simulation.runOperations(OperationType.SET, simulation.getAllKeys());
+        cluster.getNetwork().addFilter((sender, receiver, lane, message) -> !message.getScrub().hasRequestsVerdict());
+        SimulatedNode leavingVoter = goodReplicas.get(0);
+
+        removeServer(leavingVoter);
+
+        simulation.waitUntil("the replica is deleted", () -> leavingVoter.findShardState(0) == null);
+        assertThat(leavingVoter.getDisk().hasDiscardedStores()).isFalse();
+    }
+
+    /** No comparison and no scheduled pass ends without them. */
+    private FakeNetwork.MessageFilter dropDigests() {
+        FakeNetwork.MessageFilter filter = (sender, receiver, lane, message) -> !message.getScrub().hasDigest();
+        cluster.getNetwork().addFilter(filter);
+        return filter;
+    }
+
+    private SimulatedNode replaceCrashedVoter(int goodReplicaIndex) {
+        SimulatedNode voter = goodReplicas.get(goodReplicaIndex);
+        voter.getProcess().crash();
+        removeServer(voter);
+        waitUntilReplaced(List.of(voter));
+        return voter;
     }
 
     private int readSpareCount() {

@@ -180,13 +180,6 @@ class SuccessiveRebuildsTest extends WrongRowScenario {
         cluster.getNetwork().addFilter(createOfferFilter(source));
     }
 
-    private FakeNetwork.MessageFilter dropComparisonRequests() {
-        FakeNetwork.MessageFilter filter =
-                (sender, receiver, lane, message) -> !message.getScrub().hasRequestsPass();
-        cluster.getNetwork().addFilter(filter);
-        return filter;
-    }
-
     /** Lets {@code node} meet a damaged block, and waits until it has the rows of the source. */
     private void rebuildInPlace(SimulatedNode node) {
         byte[] key = WrongRows.listRowKeys(node, 0).get(0);

@@ -68,6 +68,12 @@ abstract class WrongRowScenario extends ReplicaScenario {
                 || message.getRaft().getMessagesList().stream().noneMatch(raft -> raft.hasSnapshotReply());
     }
 
+    FakeNetwork.MessageFilter dropComparisonRequests() {
+        FakeNetwork.MessageFilter filter = (sender, receiver, lane, message) -> !message.getScrub().hasRequestsPass();
+        cluster.getNetwork().addFilter(filter);
+        return filter;
+    }
+
     /** Returns the stored values in hex, which tell the rows apart. */
     static List<String> readRows(SimulatedNode node, int shard) {
         return WrongRows.listRowKeys(node, shard).stream()

@@ -303,6 +303,31 @@ public final class RaftHost {
                 && replica.log.memberships.getLatest().getTargetVersion() > targetVersion;
     }
 
+    /** Returns whether {@code group} has rows that a comparison could make obsolete, on a disk that is not nearly full. */
+    public boolean canRetainRows(int group) {
+        RaftGroup replica = replicas.get(group);
+        return replica != null && replica.snapshotReceiver.canRetainRows(0);
+    }
+
+    /** Adds the rows of {@code group} to the discarded stores, before any later write. Requires {@link #canRetainRows}. */
+    public void retainRows(int group, Runnable onDurable) {
+        replicas.get(group).snapshotReceiver.retainRows(onDurable);
+    }
+
+    /** Only a lack of space deletes the discarded stores while they are pinned. */
+    public void setDiscardedStoresPinned(boolean isPinned) {
+        if (replacement != null) {
+            replacement.setDiscardedStoresPinned(isPinned);
+        }
+    }
+
+    /** Leaves the deletion of the discarded stores, if there are any, to an operator. */
+    public void archiveDiscardedStores() {
+        if (replacement != null) {
+            replacement.archiveDiscardedStores();
+        }
+    }
+
     /** Closes the replica, if there is one, and deletes its log and state. */
     public void removeGroup(int group) {
         RaftGroup replica = replicas.remove(group);

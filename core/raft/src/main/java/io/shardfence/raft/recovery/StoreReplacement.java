@@ -54,6 +54,7 @@ public final class StoreReplacement implements KeptStores {
     private long nextVerificationMs;
     private boolean deletionPrevented;
     private boolean mayHaveDiscardedStores = true;
+    private boolean areDiscardedStoresPinned;
 
     /** Until this time, all offers that count have arrived since {@link #confirmOffers} asked for them. */
     private long confirmationDeadlineMs = Long.MIN_VALUE;
@@ -129,6 +130,10 @@ public final class StoreReplacement implements KeptStores {
     @Override
     public void onRowsRetained() {
         mayHaveDiscardedStores = true;
+    }
+
+    public void setDiscardedStoresPinned(boolean isPinned) {
+        areDiscardedStoresPinned = isPinned;
     }
 
     @Override
@@ -225,7 +230,7 @@ public final class StoreReplacement implements KeptStores {
 
     private void checkDiscardedStores() {
         DiskUsage usage = host.stateStore.getDiskUsage();
-        if (usage.freeBytes() < usage.getMarginBytes() || holdsForAllGroups(this::isRebuiltAndCompared)) {
+        if (usage.freeBytes() < usage.getMarginBytes() || (!areDiscardedStoresPinned && holdsForAllGroups(this::isRebuiltAndCompared))) {
             mayHaveDiscardedStores = false;
             stores.deleteDiscardedStores();
         }

@@ -1,5 +1,6 @@
 package io.shardfence.raft.snapshot;
 
+import java.util.Objects;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.env.DiskUsage;
@@ -430,24 +431,34 @@ public final class SnapshotReceiver implements RebuildProgress {
      * among the discarded stores if the disk has room for a second copy of all its rows. See journal/bugs/known-1.md.
      */
     private void retainRowsUntilComparison(RaftSnapshotReply offer) {
-        KeptStores keptStores = host.keptStores;
-        DiskUsage usage = host.stateStore.getDiskUsage();
-        if (keptStores == null
-                || offer.getRowByteCount() == 0
-                || !group.getApplier().hasStoredRows()
-                // Those rows are archived already.
-                || group.getDivergence().isConfirmed()
-                || group.getVoters().size() < MIN_COMPARED_VOTER_COUNT
-                || !group.getVoters().contains(host.nodeId)
-                || usage.freeBytes() - usage.getMarginBytes()
-                        < 2 * Math.max(usage.liveTableBytes(), offer.getRowByteCount())) {
-            return;
+        long requiredBytes = 2 * Math.max(host.stateStore.getDiskUsage().liveTableBytes(), offer.getRowByteCount());
+        if (offer.getRowByteCount() > 0 && group.getVoters().contains(host.nodeId) && canRetainRows(requiredBytes)) {
+            retainRows(() -> {});
         }
+    }
+
+    /** {@code requiredBytes} must be free besides the disk's margin. */
+    public boolean canRetainRows(long requiredBytes) {
+        DiskUsage usage = host.stateStore.getDiskUsage();
+        return host.keptStores != null
+                && group.getApplier().hasStoredRows()
+                // Those rows are archived already.
+                && !group.getDivergence().isConfirmed()
+                && group.getVoters().size() >= MIN_COMPARED_VOTER_COUNT
+                && usage.freeBytes() - usage.getMarginBytes() >= requiredBytes;
+    }
+
+    /** Adds the replica's rows to the discarded stores. Requires {@link #canRetainRows}. */
+    public void retainRows(Runnable onDurable) {
+        KeptStores keptStores = Objects.requireNonNull(host.keptStores);
         host.flusher.commitBatch();
         host.stateStore.retainRange(
                 StorageFormat.getGroupRange(group.getId()),
                 "group-" + group.getId() + "-" + group.getApplier().getAppliedIndex());
-        host.flusher.request(keptStores::onRowsRetained);
+        host.flusher.request(() -> {
+            keptStores.onRowsRetained();
+            onDurable.run();
+        });
     }
 
     private void onStateDiscarded() {

@@ -63,6 +63,7 @@ public final class ServerNode implements Endpoint {
     private final ServerServices server;
     private final TransferControl transferControl;
     private final HostedShards shards;
+    private final FormerReplicas formerReplicas;
     private final JobWorker jobWorker;
     private final ShardMessages shardMessages;
     private final ServerHeartbeats heartbeats;
@@ -114,7 +115,8 @@ public final class ServerNode implements Endpoint {
                 verification::describeRelaySource, relay -> verification.admitsRelaySource(relay.getSource()));
         transferControl = new TransferControl(server);
         shards = new HostedShards(server);
-        shardMessages = new ShardMessages(server, shards, history, raftHost);
+        formerReplicas = new FormerReplicas(server, shards, raftHost);
+        shardMessages = new ShardMessages(server, shards, formerReplicas, history, raftHost);
         jobWorker = new JobWorker(server, shardMessages::findServingShard);
         recoveryResponder = new RecoveryResponder(server, shards, history, verification, raftHost.getShutdownTokens());
         stateStore.setCorruptionListener(range -> shards.onCorruption(range, raftHost));
@@ -150,6 +152,7 @@ public final class ServerNode implements Endpoint {
     }
 
     private void startReplicas() {
+        formerReplicas.load();
         raftHost.start();
         shards.applyTopology(getTopology(), raftHost);
         server.env().scheduler().repeat(ServerContext.TICK_INTERVAL_MS, this::runTick);
@@ -392,6 +395,7 @@ public final class ServerNode implements Endpoint {
         Topology topology = heartbeat.getTopology();
         history.joinHistory(heartbeat.getHistory());
         server.env().version().activateVersion(Topologies.getClusterVersion(topology));
+        formerReplicas.retainUncomparedRows(topology);
         server.directory().setTopology(topology);
         raftHost.getNodeStore().put(TOPOLOGY_KEY, topology.toByteArray());
         publishTopology();
@@ -444,6 +448,7 @@ public final class ServerNode implements Endpoint {
         shardMessages.onTick();
         long nowMs = server.getNowMs();
         shards.getAll().forEach(shard -> shard.onTick(nowMs));
+        formerReplicas.onTick(nowMs);
         server.replies().getWriteGuard().onTick(nowMs);
         server.transfers().getDetours().removeExpired(nowMs);
         server.tableBuilds().deleteExpired(nowMs);

@@ -29,12 +29,14 @@ import org.jspecify.annotations.Nullable;
 final class ShardMessages {
     private final ServerServices server;
     private final HostedShards shards;
+    private final FormerReplicas formerReplicas;
     private final NodeHistory history;
     private final RaftHost raftHost;
     private final LeaderWatches leaderWatches;
     private final RetainedShards retainedShards;
 
-    ShardMessages(ServerServices server, HostedShards shards, NodeHistory history, RaftHost raftHost) {
+    ShardMessages(ServerServices server, HostedShards shards, FormerReplicas formerReplicas, NodeHistory history, RaftHost raftHost) {
+        this.formerReplicas = formerReplicas;
         this.server = server;
         this.shards = shards;
         this.history = history;
@@ -155,7 +157,9 @@ final class ShardMessages {
 
     private void onScrubMessage(int peer, ScrubMessage message) {
         ShardReplica shard = shards.find(message.getShard());
-        if (shard != null) {
+        if (message.hasSingleOriginStepCount()) {
+            formerReplicas.onVerdict(message);
+        } else if (shard != null) {
             shard.onScrubMessage(peer, message);
         }
     }

@@ -1,5 +1,7 @@
 package io.shardfence.shard.node;
 
+import java.util.stream.Stream;
+import java.util.Optional;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Recoveries;
 import io.shardfence.protocol.Topologies;
@@ -95,6 +97,9 @@ final class ShardReplica implements StateMachine {
     private final ScrubDriver scrubDriver;
     private Directive lastProposedDirective = Directive.getDefaultInstance();
     private @Nullable EntryPreparation preparation;
+    /** The voters, and the new replicas that equalled this one, when a comparison last ended. A restart forgets them. */
+    private List<Integer> comparedMembers = List.of();
+
     private long appliedIndex;
     private boolean damaged;
 
@@ -214,6 +219,9 @@ final class ShardReplica implements StateMachine {
         if (entry.getScrubResult().getHasSingleOrigin() && scrubReader.getCopiedFromNode() != 0) {
             replica.archiveDiscardedStores();
         }
+        if (entry.hasScrubResult()) {
+            recordComparedMembers(scrubReader.listEqualNodes(entry.getScrubResult()));
+        }
         scrubReader.onEntryApplied(index, entry);
         queries.onEntryApplied(index, entry);
         server.env().tracer().onShardEntry(state.getShard(), index, entry, accepted);
@@ -232,6 +240,29 @@ final class ShardReplica implements StateMachine {
         }
         followerExports.answerHashRequests(index);
         recordLoopTime(entry, startUs);
+    }
+
+    private void recordComparedMembers(List<Integer> equalNodes) {
+        if (!equalNodes.isEmpty()) {
+            comparedMembers = Stream.concat(replica.getVoters().stream(), equalNodes.stream()).toList();
+        }
+    }
+
+    /** Returns false if this replica may have a row that all of {@code successors} lack. */
+    boolean isComparedWith(List<Integer> successors) {
+        // A learner whose move was cancelled has only what its source had.
+        boolean isCopy = scrubReader.getCopiedFromNode() != 0 && !replica.getVoters().contains(server.env().nodeId());
+        return isCopy || comparedMembers.containsAll(successors) || state.getOwnership().getOwnedRanges().isEmpty();
+    }
+
+    /** Returns the answer to a server with a {@link FormerReplicas former replica}, if this replica can give it yet. */
+    Optional<ScrubMessage> findComparisonVerdict() {
+        return scrubDriver.areAllVotersCompared()
+                ? Optional.of(ScrubMessage.newBuilder()
+                        .setShard(state.getShard())
+                        .setSingleOriginStepCount(state.getScrub().getSingleOriginStepCount())
+                        .build())
+                : Optional.empty();
     }
 
     /** A report lists all copies, so one for each Prepare of a reshard would cost the square of their number. */
@@ -405,6 +436,12 @@ final class ShardReplica implements StateMachine {
         switch (message.getKindCase()) {
             case REQUESTS_PASS -> scrubDriver.onRebuiltReplica(peer, message.getIndex());
             case REQUEST -> answerScrubRequest(peer, message);
+            case REQUESTS_VERDICT ->
+                findComparisonVerdict()
+                        .ifPresent(verdict -> server.send(peer, Lane.DATA, Envelope.newBuilder().setScrub(verdict)));
+            case SINGLE_ORIGIN_STEP_COUNT -> {
+                // FormerReplicas takes it, because the server need not have a replica.
+            }
             case CUT_PAGE -> cuts.onPageRequest(peer, message);
             case CUT_MISMATCH -> {
                 if (replica.isLeader()) {

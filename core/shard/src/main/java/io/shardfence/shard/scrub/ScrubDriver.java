@@ -155,6 +155,13 @@ public final class ScrubDriver {
         return learners.allowsPromotion(learner, leavingVoters);
     }
 
+    /** Returns whether this replica leads, and every voter has been found equal to another since it was copied. */
+    public boolean areAllVotersCompared() {
+        return replica.areAllVotersUsable()
+                && state.getScrub().getDisputesCount() == 0
+                && replica.getVoters().stream().noneMatch(comparison::isUncomparedCopy);
+    }
+
     public void resign() {
         learners.resign();
         comparison.resign();
@@ -399,6 +406,9 @@ public final class ScrubDriver {
         if (dispute == null) {
             outvotedNodes = recordLearnerResult(progress, finished, range, vote);
             advancePass(progress, shortest);
+        }
+        if (hasSingleOrigin && state.getClusterVersion() >= VersionRange.VERSION_9) {
+            progress.setSingleOriginStepCount(progress.getSingleOriginStepCount() + 1);
         }
         proposeScrubResult(ScrubResult.newBuilder()
                 .setProgress(progress)

@@ -1,5 +1,7 @@
 package io.shardfence.shard.scrub;
 
+import io.shardfence.protocol.wire.ScrubResult;
+import io.shardfence.protocol.wire.ScrubProgress;
 import io.shardfence.protocol.env.Scheduler;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.ScrubDigest;
@@ -33,6 +35,9 @@ public final class ScrubReader {
     /** The unfinished file of a step that saves its rows. */
     private @Nullable String fileName;
 
+    /** The members that the latest step has named. */
+    private List<Integer> stepNodes = List.of();
+
     private boolean savedRows;
     private long stepIndex;
     private long deadlineMs;
@@ -55,9 +60,22 @@ public final class ScrubReader {
         }
     }
 
+    /** Returns the members that {@code result}, which is not applied yet, proves equal to this replica in all rows. */
+    public List<Integer> listEqualNodes(ScrubResult result) {
+        ScrubProgress before = state.getScrub();
+        ScrubProgress after = result.getProgress();
+        if (!stepNodes.contains(server.env().nodeId()) || after.getDisputesCount() > 0) {
+            return List.of();
+        } else if (before.getComparison().hasCursor()) {
+            return after.getComparison().hasCursor() ? List.of() : after.getComparison().getNodesList();
+        }
+        return before.hasCursor() && !after.hasCursor() ? after.getLearnersList() : List.of();
+    }
+
     private void beginStep(long index, ScrubStep step) {
         cancelStep();
         stepIndex = index;
+        stepNodes = step.getNodesList();
         digest = null;
         savedRows = false;
         fileName = step.getSavesRows() ? getFilePrefix() + index : null;
