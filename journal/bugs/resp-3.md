@@ -16,7 +16,7 @@ If that omits a value, it releases everything, and waits for 1 MiB for each key.
 
 **The same mistake elsewhere.** `ReadScheduler` admitted 1,024 read transactions by the size of earlier results, although each may return 4 MiB. They now reserve their largest result, 128 MiB in all, which is 32 reads for the store's 16 threads. Found by reading.
 
-Each replica still keeps up to 4 MiB of large results for retries. That is replicated state, so a server's memory cannot decide what is dropped.
+Each replica still keeps up to 4 MiB of large results for retries. That is replicated state, so a server's memory cannot decide what is dropped. They now [expire](known-26.md) within 4 minutes, which bounds how long the memory is taken, but not its peak.
 
 **Cost.** An entry with over 512 KiB of values reads that part twice. While one with 32 MiB or more is being read, the server's other entries that need values wait.
 

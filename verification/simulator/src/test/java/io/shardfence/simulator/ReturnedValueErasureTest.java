@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
-import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.Steps;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.wire.OperationKind;
@@ -41,8 +40,14 @@ class ReturnedValueErasureTest {
     void valueLeavesTheStoreWhileTheRouterIsIdle() {
         script.simulation.getScheduler().runFor(300_000);
 
-        List<String> entries = listEntriesWithValue();
-        KnownBugs.expectFailure("known-26", () -> assertThat(entries).isEmpty());
+        assertThat(listEntriesWithValue()).isEmpty();
+    }
+
+    @Test
+    void valueStaysForRetriesUntilTheSecondExpiry() {
+        script.simulation.getScheduler().runFor(180_000);
+
+        assertThat(listEntriesWithValue()).hasSize(3);
     }
 
     @Test

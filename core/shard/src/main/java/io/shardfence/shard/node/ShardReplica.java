@@ -93,6 +93,7 @@ final class ShardReplica implements StateMachine {
     private final LoadDriver loadDriver;
     private final Reporter reporter;
     private final ChunkMeasurer measurer;
+    private final ResultExpiry resultExpiry;
     private final ScrubReader scrubReader;
     private final ScrubDriver scrubDriver;
     private Directive lastProposedDirective = Directive.getDefaultInstance();
@@ -138,6 +139,7 @@ final class ShardReplica implements StateMachine {
         reporter = new Reporter(server, state, replica, senders::find, loadDriver::createReport);
         readPermits = new ReadPermits(server, state, replica, reporter::countRead);
         measurer = new ChunkMeasurer(server, state, proposals);
+        resultExpiry = new ResultExpiry(state, proposals, server.getNowMs());
         state.setDamageListener(this::markDamaged);
         state.updateChangeCaches(server.copyScheduler().getRecentChangesBudget());
     }
@@ -203,6 +205,10 @@ final class ShardReplica implements StateMachine {
             case DOUBT_OWNERSHIP -> OwnershipRepair.doubtOwnership(state, entry.getDoubtOwnership());
             case CHECK_OWNERSHIP -> OwnershipRepair.beginCheck(state, entry.getCheckOwnership());
             case REDEEM_TOKEN -> state.redeemToken(entry.getRedeemToken());
+            case EXPIRE_RESULTS -> {
+                resultExpiry.applyEntry(server.getNowMs());
+                yield true;
+            }
             case SCRUB_STEP, SCRUB_RESULT, EXPORT_STEP -> true;
             case ACTION_NOT_SET ->
                 throw new IllegalStateException(
@@ -528,6 +534,7 @@ final class ShardReplica implements StateMachine {
                     ScrubMessage.newBuilder().setRequestsPass(true).setIndex(replica.getAppliedIndex()));
         }
         followerExports.deleteExpired(nowMs);
+        resultExpiry.onTick(nowMs, replica.isLeader());
         if (replica.isLeader()) {
             delegator.onTick();
             senders.onTick();

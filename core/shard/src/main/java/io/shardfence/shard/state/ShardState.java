@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated state of one shard. {@link DirectiveActions}, {@link WriteActions} and {@link RecipientActions} change
- * it, in log order; everything public here but {@link #setScrub}, {@link #reportDamagedRow}, {@link #redeemToken} and {@link #getHistory} only reads.
+ * it, in log order; everything public here but {@link #setScrub}, {@link #reportDamagedRow}, {@link #redeemToken}, {@link #expireResults} and {@link #getHistory} only reads.
  */
 public final class ShardState {
     final int shard;
@@ -234,6 +234,16 @@ public final class ShardState {
     /** Only an applied entry may call it. */
     public boolean redeemToken(TokenRedemption request) {
         return new TokenRedemptions(store, StoreKeys::encodeShutdownToken).redeemToken(request);
+    }
+
+    /** Returns whether the record of some write holds the values that it returned. It visits all records. */
+    public boolean hasRecordedValues() {
+        return writeRecords.hasValues();
+    }
+
+    /** Only an applied entry may call it. */
+    public void expireResults() {
+        writeRecords.expireValues();
     }
 
     public ChunkSpace getSpace() {

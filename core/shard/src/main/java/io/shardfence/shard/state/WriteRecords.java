@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class WriteRecords {
     private static final int TYPICAL_RECORD_BYTES = 24;
     private static final int MAX_RECORD_COUNT = 1 << 17;
-    /** A result up to this size, such as that of an increment, stays as long as its record. */
+    /** A result up to this size, such as that of an increment, is not dropped to save space. */
     private static final int MAX_SMALL_VALUE_BYTES = 64;
     /** For all larger results together. Records are kept in memory, and travel in one message with a move. */
     private static final int MAX_LARGE_VALUE_BYTES = 4 << 20;
@@ -147,7 +147,29 @@ final class WriteRecords {
     void importRecords(PrepareMove prepare) {
         evictionBound = Math.max(evictionBound, prepare.getEvictionBound());
         floors.recordEpoch(prepare.getMaxEpoch());
-        prepare.getWriteRecordsList().forEach(this::insertRecord);
+        // This shard's next expiry may be due at once.
+        prepare.getWriteRecordsList()
+                .forEach(record -> insertRecord(
+                        record.getValueExpires() ? record.toBuilder().clearValueExpires().build() : record));
+    }
+
+    boolean hasValues() {
+        return sessions.values().stream()
+                .flatMap(session -> session.records.listRecords().stream())
+                .anyMatch(record -> !record.getValue().isEmpty());
+    }
+
+    /** Drops the values that were here at the previous call. The records stay, so that no retry is applied again. */
+    void expireValues() {
+        sessions.forEach((sessionId, session) -> session.records.listRecords().replaceAll(record -> {
+            if (record.getValue().isEmpty()) {
+                return record;
+            }
+            dirtySessions.add((long) sessionId);
+            return record.getValueExpires()
+                    ? dropValue(record)
+                    : record.toBuilder().setValueExpires(true).build();
+        }));
     }
 
     long estimateByteCount() {
@@ -182,13 +204,16 @@ final class WriteRecords {
                 if (largeValueBytes <= MAX_LARGE_VALUE_BYTES / 2) {
                     return;
                 } else if (getLargeValueBytes(record) > 0) {
-                    largeValueBytes -= getLargeValueBytes(record);
-                    iterator.set(
-                            record.toBuilder().clearValue().setValueLost(true).build());
+                    iterator.set(dropValue(record));
                     dirtySessions.add(entry.getLongKey());
                 }
             }
         }
+    }
+
+    private WriteRecord dropValue(WriteRecord record) {
+        largeValueBytes -= getLargeValueBytes(record);
+        return record.toBuilder().clearValue().clearValueExpires().setValueLost(true).build();
     }
 
     private static int getLargeValueBytes(WriteRecord record) {
