@@ -3,7 +3,7 @@ package io.shardfence.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.checker.OperationType;
-import io.shardfence.fakes.KnownBugs;
+import io.shardfence.fakes.FakeNetwork;
 import io.shardfence.protocol.wire.BackupEvent;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.OutcomeStatus;
@@ -16,12 +16,12 @@ import io.shardfence.simulator.cluster.SimulatedNode;
 import io.shardfence.simulator.fault.WrongRows;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Shard 0 has deleted rows since a backup, and moves its chunks. An increment without their records would keep those rows. */
+/** Shard 0 has deleted rows since a backup, and then moves its chunks or compares its replicas. An increment without their records would keep those rows. */
 class DeleteRecordConfirmationTest extends WrongRowScenario {
     private static final int BASE_VERSION = 1;
 
@@ -39,7 +39,7 @@ class DeleteRecordConfirmationTest extends WrongRowScenario {
 
         assertThat(getServers()).allSatisfy(node -> {
             assertThat(WrongRows.listDeleteRecordKeys(node, 1)).hasSize(deleteCount);
-            assertThat(allowsIncrement(node)).isTrue();
+            assertThat(allowsIncrement(node, 1)).isTrue();
         });
     }
 
@@ -47,38 +47,66 @@ class DeleteRecordConfirmationTest extends WrongRowScenario {
     @MethodSource("listMoves")
     void recordThatTheLeaderLacksIsNeverSilentlyLost(int pageBytes, int deleteCount) {
         deleteRowsAfterBackup(pageBytes, deleteCount);
-        getLeader().markWrongRows();
-        getLeader()
-                .getStateStore()
-                .delete(WrongRows.listDeleteRecordKeys(getLeader(), 0).get(deleteCount - 1));
+        deleteRecordOfLeader(deleteCount - 1);
 
         moveAllChunks();
 
-        assertThat(getServers()).noneMatch(this::allowsIncrement);
+        assertThat(getServers()).noneMatch(node -> allowsIncrement(node, 1));
     }
 
-    @Test
-    void scrubFindsARecordThatOneReplicaLacks() {
-        deleteRowsAfterBackup(256, 2);
-        SimulatedNode leader = getLeader();
-        leader.markWrongRows();
-        leader.getStateStore().delete(WrongRows.listDeleteRecordKeys(leader, 0).get(0));
+    @ParameterizedTest
+    @MethodSource("listMoves")
+    void scrubOfEqualRecordsAllowsAnIncrement(int pageBytes, int deleteCount) {
+        deleteRowsAfterBackup(pageBytes, deleteCount);
 
+        runScrub();
+
+        assertThat(getServers()).allSatisfy(node -> {
+            assertThat(WrongRows.listDeleteRecordKeys(node, 0)).hasSize(deleteCount);
+            assertThat(allowsIncrement(node, 0)).isTrue();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 6, 13})
+    void scrubFindsARecordThatOneReplicaLacks(int recordIndex) {
+        deleteRowsAfterBackup(256, 14);
+        deleteRecordOfLeader(recordIndex);
+
+        runScrub();
+
+        assertThat(getServers()).noneMatch(node -> allowsIncrement(node, 0));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void recordThatTheSourceOfRebuildsLacksIsNeverSilentlyLost(int rebuildCount) {
+        deleteRowsAfterBackup(256, 2);
+        FakeNetwork.MessageFilter filter = dropDigests();
+        SimulatedNode source = getLeader();
+        deleteRecordOfLeader(0);
+        cluster.getNetwork().addFilter(createOfferFilter(source));
+        getFollowers().subList(0, rebuildCount).forEach(node -> rebuildInPlace(node, source));
+        assertThat(allowsIncrement(source, 0)).isTrue();
+
+        cluster.getNetwork().removeFilter(filter);
+
+        simulation.waitUntil("no replica allows an increment", () -> getServers().stream().noneMatch(node -> allowsIncrement(node, 0)));
+    }
+
+    private void deleteRecordOfLeader(int recordIndex) {
+        getLeader().markWrongRows();
+        getLeader().getStateStore().delete(WrongRows.listDeleteRecordKeys(getLeader(), 0).get(recordIndex));
+    }
+
+    private void runScrub() {
         Command.Builder scrub = Command.newBuilder().setId("scrub");
         scrub.getStartScrubBuilder();
         simulation.requireOutcome(scrub.build(), OutcomeStatus.OUTCOME_STATUS_OK);
         simulation.waitWhile(() -> Optional.of(simulation.readStatus().getScrub())
                 .filter(status -> status.getPendingShardCount() > 0)
                 .map(String::valueOf));
-        simulation.getScheduler().runFor(30_000);
-
-        assertThat(getServers())
-                .filteredOn(node -> !node.equals(leader))
-                .allSatisfy(node ->
-                        assertThat(WrongRows.listDeleteRecordKeys(node, 0)).hasSize(2));
-        KnownBugs.expectFailure(
-                "known-14",
-                () -> assertThat(WrongRows.listDeleteRecordKeys(leader, 0)).hasSize(2));
+        simulation.getScheduler().runFor(1_000);
     }
 
     private void deleteRowsAfterBackup(int pageBytes, int deleteCount) {
@@ -95,8 +123,8 @@ class DeleteRecordConfirmationTest extends WrongRowScenario {
         simulation.runOperations(OperationType.DELETE, simulation.getAllKeys().subList(0, deleteCount));
     }
 
-    private boolean allowsIncrement(SimulatedNode node) {
-        try (PinnedRows rows = new PinnedRows(node.findShardState(1))) {
+    private boolean allowsIncrement(SimulatedNode node, int shard) {
+        try (PinnedRows rows = new PinnedRows(node.findShardState(shard))) {
             return rows.hasChangesFrom(BASE_VERSION);
         }
     }

@@ -237,13 +237,6 @@ class LearnerComparisonTest extends WrongRowScenario {
         assertThat(leavingVoter.getDisk().hasDiscardedStores()).isFalse();
     }
 
-    /** No comparison and no scheduled pass ends without them. */
-    private FakeNetwork.MessageFilter dropDigests() {
-        FakeNetwork.MessageFilter filter = (sender, receiver, lane, message) -> !message.getScrub().hasDigest();
-        cluster.getNetwork().addFilter(filter);
-        return filter;
-    }
-
     private SimulatedNode replaceCrashedVoter(int goodReplicaIndex) {
         SimulatedNode voter = goodReplicas.get(goodReplicaIndex);
         voter.getProcess().crash();

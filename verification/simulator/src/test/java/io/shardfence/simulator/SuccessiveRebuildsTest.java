@@ -8,7 +8,6 @@ import io.shardfence.client.DataResult;
 import io.shardfence.fakes.FakeNetwork;
 import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.env.DiskUsage;
-import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.StartScrubCommand;
 import io.shardfence.raft.RaftOptions;
@@ -88,7 +87,7 @@ class SuccessiveRebuildsTest extends WrongRowScenario {
         simulation.waitUntil(
                 "the comparison runs",
                 () -> source.findShardState(0).getScrub().getComparison().hasCursor());
-        rebuildInPlace(followers.get(1));
+        rebuildInPlace(followers.get(1), source);
 
         cluster.getNetwork().removeFilter(filter);
 
@@ -120,7 +119,7 @@ class SuccessiveRebuildsTest extends WrongRowScenario {
         startCluster();
         injectFault(source, Fault.MISSING, 17);
         FakeNetwork.MessageFilter filter = dropComparisonRequests();
-        followers.forEach(this::rebuildInPlace);
+        followers.forEach(follower -> rebuildInPlace(follower, source));
 
         cluster.getNetwork().removeFilter(filter);
 
@@ -138,7 +137,7 @@ class SuccessiveRebuildsTest extends WrongRowScenario {
         startCluster();
         SimulatedNode follower = followers.get(0);
         FakeNetwork.MessageFilter filter = dropComparisonRequests();
-        rebuildInPlace(follower);
+        rebuildInPlace(follower, source);
         simulation.getScheduler().runFor(10_000);
         assertThat(follower.getDisk().hasDiscardedStores()).isTrue();
 
@@ -164,7 +163,7 @@ class SuccessiveRebuildsTest extends WrongRowScenario {
         follower.getDisk().setCapacity((usedBytes + 3 * usage.liveTableBytes() / 2) * 8 / 7);
         dropComparisonRequests();
 
-        rebuildInPlace(follower);
+        rebuildInPlace(follower, source);
 
         assertThat(follower.getDisk().hasDiscardedStores()).isFalse();
     }
@@ -178,18 +177,6 @@ class SuccessiveRebuildsTest extends WrongRowScenario {
         source = getLeader();
         followers = getFollowers();
         cluster.getNetwork().addFilter(createOfferFilter(source));
-    }
-
-    /** Lets {@code node} meet a damaged block, and waits until it has the rows of the source. */
-    private void rebuildInPlace(SimulatedNode node) {
-        byte[] key = WrongRows.listRowKeys(node, 0).get(0);
-        var damagedState = node.findShardState(0);
-        node.getDisk().corruptRange(KeyRange.createClosed(key, key));
-        node.getStateStore().read(List.of(key), 0, values -> {});
-        simulation.waitUntil(
-                "the replica is rebuilt",
-                () -> node.findShardState(0) != null && node.findShardState(0) != damagedState);
-        assertThat(readRows(node, 0)).isEqualTo(readRows(source, 0));
     }
 
     /** Restarts {@code node} as after the damage of a file that all its replicas share, and waits for their rebuild. */

@@ -74,6 +74,25 @@ abstract class WrongRowScenario extends ReplicaScenario {
         return filter;
     }
 
+    /** No comparison and no scheduled pass ends without them. */
+    FakeNetwork.MessageFilter dropDigests() {
+        FakeNetwork.MessageFilter filter = (sender, receiver, lane, message) -> !message.getScrub().hasDigest();
+        cluster.getNetwork().addFilter(filter);
+        return filter;
+    }
+
+    /** Lets {@code node} meet a damaged block, and waits until it has the rows of {@code source}. */
+    void rebuildInPlace(SimulatedNode node, SimulatedNode source) {
+        byte[] key = WrongRows.listRowKeys(node, 0).get(0);
+        var damagedState = node.findShardState(0);
+        node.getDisk().corruptRange(KeyRange.createClosed(key, key));
+        node.getStateStore().read(List.of(key), 0, values -> {});
+        simulation.waitUntil(
+                "the replica is rebuilt",
+                () -> node.findShardState(0) != null && node.findShardState(0) != damagedState);
+        assertThat(readRows(node, 0)).isEqualTo(readRows(source, 0));
+    }
+
     /** Returns the stored values in hex, which tell the rows apart. */
     static List<String> readRows(SimulatedNode node, int shard) {
         return WrongRows.listRowKeys(node, shard).stream()

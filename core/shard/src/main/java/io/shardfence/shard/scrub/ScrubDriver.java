@@ -193,8 +193,8 @@ public final class ScrubDriver {
                 return false;
             }
             learners.onComparisonBegun();
-            proposeComparison(
-                    ReplicaComparison.newBuilder().addAllNodes(nodes).setCursor(RowCursor.getDefaultInstance()));
+            proposeProgress(state.getScrub().toBuilder()
+                    .setComparison(ReplicaComparison.newBuilder().addAllNodes(nodes).setCursor(RowCursor.getDefaultInstance())));
         } else if (comparison.takeTimeout()) {
             proposePassInsteadOfComparison();
         } else if (!comparison.getNodes().stream().allMatch(learners::isPresentMember)) {
@@ -222,15 +222,13 @@ public final class ScrubDriver {
             comparison.onStepAgreed();
             ScrubDigest digest = vote.getShortestDigest();
             ReplicaComparison.Builder next = state.getScrub().getComparison().toBuilder();
-            proposeComparison(digest.hasNext() ? next.setCursor(digest.getNext()) : next.clearCursor());
+            proposeScrubResult(createResult(vote, false)
+                    .setProgress(state.getScrub().toBuilder()
+                            .setComparison(digest.hasNext() ? next.setCursor(digest.getNext()) : next.clearCursor())));
         } else {
             step = null;
             proposePassInsteadOfComparison();
         }
-    }
-
-    private void proposeComparison(ReplicaComparison.Builder next) {
-        proposeProgress(state.getScrub().toBuilder().setComparison(next));
     }
 
     private void proposePassInsteadOfComparison() {
@@ -410,10 +408,24 @@ public final class ScrubDriver {
         if (hasSingleOrigin && state.getClusterVersion() >= VersionRange.VERSION_9) {
             progress.setSingleOriginStepCount(progress.getSingleOriginStepCount() + 1);
         }
-        proposeScrubResult(ScrubResult.newBuilder()
+        proposeScrubResult(createResult(new ScrubVote(finished.answers()), hasSingleOrigin)
                 .setProgress(progress)
-                .addAllOutvotedNodes(outvotedNodes)
-                .setHasSingleOrigin(hasSingleOrigin));
+                .addAllOutvotedNodes(outvotedNodes));
+    }
+
+    /** A full backup needs no delete record, so doubtful ones are dropped without a verdict on who is wrong. See journal/bugs/known-14.md. */
+    private ScrubResult.Builder createResult(ScrubVote vote, boolean hasSingleOrigin) {
+        ScrubResult.Builder result = ScrubResult.newBuilder().setHasSingleOrigin(hasSingleOrigin);
+        if (state.getClusterVersion() < VersionRange.VERSION_9) {
+            return result;
+        } else if (vote.hasDifferingDeleteRecords()) {
+            LOG.warn(
+                    "the replicas of shard={} differ in their records of deletes, so its next backup uploads all rows; check their disks and memory",
+                    state.getShard());
+        } else if (!hasSingleOrigin) {
+            return result;
+        }
+        return result.setMinDeleteVersion(state.getMaxDeleteVersion() + 1);
     }
 
     /** Returns the learners that are rebuilt, because they differ from what every voter has. After any difference a learner needs a new pass. */

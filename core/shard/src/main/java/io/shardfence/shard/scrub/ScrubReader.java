@@ -1,5 +1,9 @@
 package io.shardfence.shard.scrub;
 
+import java.util.Objects;
+import io.shardfence.shard.state.DeleteRecordScan;
+import io.shardfence.protocol.wire.Dispute;
+import io.shardfence.protocol.Disputes;
 import io.shardfence.protocol.wire.ScrubResult;
 import io.shardfence.protocol.wire.ScrubProgress;
 import io.shardfence.protocol.env.Scheduler;
@@ -30,14 +34,14 @@ public final class ScrubReader {
     private final ReplicaOrigin origin;
     private @Nullable ScrubScan scan;
     private @Nullable RangeScan rangeScan;
+    private @Nullable DeleteRecordScan deleteRecordScan;
     private Scheduler.@Nullable Cancellable grant;
     private @Nullable ScrubDigest digest;
     /** The unfinished file of a step that saves its rows. */
     private @Nullable String fileName;
 
-    /** The members that the latest step has named. */
-    private List<Integer> stepNodes = List.of();
-
+    private ScrubStep latestStep = ScrubStep.getDefaultInstance();
+    private long deleteRecordHash;
     private boolean savedRows;
     private long stepIndex;
     private long deadlineMs;
@@ -57,6 +61,7 @@ public final class ScrubReader {
         } else if (entry.hasScrubResult()) {
             cancelStep();
             state.setScrub(entry.getScrubResult().getProgress());
+            state.dropDeleteRecordsBelow(entry.getScrubResult().getMinDeleteVersion());
         }
     }
 
@@ -64,7 +69,7 @@ public final class ScrubReader {
     public List<Integer> listEqualNodes(ScrubResult result) {
         ScrubProgress before = state.getScrub();
         ScrubProgress after = result.getProgress();
-        if (!stepNodes.contains(server.env().nodeId()) || after.getDisputesCount() > 0) {
+        if (!latestStep.getNodesList().contains(server.env().nodeId()) || after.getDisputesCount() > 0) {
             return List.of();
         } else if (before.getComparison().hasCursor()) {
             return after.getComparison().hasCursor() ? List.of() : after.getComparison().getNodesList();
@@ -75,19 +80,18 @@ public final class ScrubReader {
     private void beginStep(long index, ScrubStep step) {
         cancelStep();
         stepIndex = index;
-        stepNodes = step.getNodesList();
+        latestStep = step;
         digest = null;
         savedRows = false;
         fileName = step.getSavesRows() ? getFilePrefix() + index : null;
         deadlineMs = server.getNowMs() + TIMEOUT_MS;
         if (!step.getComparesRange()) {
+            deleteRecordScan = new DeleteRecordScan(state);
             scan = new ScrubScan(state, step);
             readPage(scan);
         } else if (step.getNodesList().contains(server.env().nodeId())) {
-            rangeScan = new RangeScan(state, step, rangeDigest -> {
-                digest = rangeDigest;
-                cancelStep();
-            });
+            deleteRecordScan = new DeleteRecordScan(state);
+            rangeScan = new RangeScan(state, step, this::finishStep);
         }
     }
 
@@ -102,6 +106,7 @@ public final class ScrubReader {
             return answer.setAbandoned(true).build();
         }
         return answer.setDigest(digest)
+                .setDeleteRecordHash(deleteRecordHash)
                 .setSavedRows(savedRows)
                 .setHasSavedFile(
                         server.savedRows().listFiles().stream().anyMatch(path -> path.contains(getFilePrefix())))
@@ -144,6 +149,10 @@ public final class ScrubReader {
         if (rangeScan != null) {
             rangeScan.close();
             rangeScan = null;
+        }
+        if (deleteRecordScan != null) {
+            deleteRecordScan.close();
+            deleteRecordScan = null;
         }
         if (fileName != null) {
             server.savedRows().abortFile(fileName);
@@ -191,11 +200,20 @@ public final class ScrubReader {
     }
 
     private void continueStep(ScrubScan running) {
-        digest = running.findDigest();
-        if (digest == null) {
+        ScrubDigest rowDigest = running.findDigest();
+        if (rowDigest == null) {
             readPage(running);
         } else {
-            cancelStep();
+            finishStep(rowDigest);
         }
+    }
+
+    private void finishStep(ScrubDigest rowDigest) {
+        Dispute range = Disputes.createRange(latestStep.getFrom(), rowDigest.hasNext() ? rowDigest.getNext() : null);
+        Objects.requireNonNull(deleteRecordScan).hashRecords(range, hash -> {
+            digest = rowDigest;
+            deleteRecordHash = hash;
+            cancelStep();
+        });
     }
 }

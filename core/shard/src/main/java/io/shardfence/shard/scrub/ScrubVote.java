@@ -38,6 +38,12 @@ record ScrubVote(Map<Integer, ScrubMessage> answersByNode) {
         return countOrigins(answer -> true) == 1;
     }
 
+    /** Replicas whose rows end at different cursors have hashed different ranges. A step of their dispute compares them again. */
+    boolean hasDifferingDeleteRecords() {
+        return hasCommonEnd()
+                && answersByNode.values().stream().map(ScrubMessage::getDeleteRecordHash).distinct().count() > 1;
+    }
+
     boolean hasSavedFile() {
         return answersByNode.values().stream().anyMatch(answer -> answer.getSavedRows() || answer.getHasSavedFile());
     }

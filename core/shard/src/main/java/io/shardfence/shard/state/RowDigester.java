@@ -53,6 +53,11 @@ final class RowDigester implements RowCheck {
         return page.keys().stream().mapToLong(HASH::hashBytes).sum();
     }
 
+    /** For one such record, whose key begins at {@code keyOffset}. */
+    static long hashKey(byte[] key, int keyOffset) {
+        return HASH.hashBytes(key, keyOffset, key.length - keyOffset);
+    }
+
     long getHash() {
         return hash;
     }

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated state of one shard. {@link DirectiveActions}, {@link WriteActions} and {@link RecipientActions} change
- * it, in log order; everything public here but {@link #setScrub}, {@link #reportDamagedRow}, {@link #redeemToken}, {@link #expireResults} and {@link #getHistory} only reads.
+ * it, in log order; everything public here but {@link #setScrub}, {@link #dropDeleteRecordsBelow}, {@link #reportDamagedRow}, {@link #redeemToken}, {@link #expireResults} and {@link #getHistory} only reads.
  */
 public final class ShardState {
     final int shard;
@@ -212,6 +212,17 @@ public final class ShardState {
                     .forEach(dispute -> dispute.setMapVersion(mapVersion));
         }
         scrub = applied.build();
+    }
+
+    /** Returns a row version that no delete record exceeds. */
+    public int getMaxDeleteVersion() {
+        return deleteRecords.getMaxVersion();
+    }
+
+    /** Only an applied entry may call it. */
+    public void dropDeleteRecordsBelow(int rowVersion) {
+        markCheckpointChanged();
+        deleteRecords.dropVersionsBelow(rowVersion);
     }
 
     /** Returns the refusal for a read of {@code range}, or null if this replica may serve all its owned rows. */
