@@ -24,7 +24,7 @@ Figures are of 0.7.0 or its development builds, unless they name another version
 | Damage | A node exits on a failed sync, on corruption with fewer than three replicas, and on a second corruption while `damaged/` exists. One shard without an intact peer blocks that server's rebuilds. |
 | Damage | A shard with no undamaged replica can be salvaged, but is not repaired in place. |
 | Rows | A row that is missing or outdated on one replica is read so from that replica by `GET` and `snapshot`, until a scrub, move or backup compares it. Rows of 0.6.2 and earlier have no checksum until they are overwritten. |
-| Rows | The comparison of a new replica leaves out staged copies and metadata, as the scrub does. A voter that is rebuilt in place discards its rows before any comparison if its disk lacks twice the store's size, or its shard has two replicas. A disputed range stays blocked while a voter is down, and a wrong leader does not hand over meanwhile. |
+| Rows | The comparison of a new replica leaves out staged copies and metadata, as the scrub does. A voter that is rebuilt in place discards its rows before any comparison if its disk lacks twice the store's size, or its shard has two replicas. A range whose wrong replica is not known stays blocked while a voter is down. |
 | RESP | Pipelined writers of shared keys reach 0.2 to 0.33 of the throughput of private keys; [by reasoning](decisions/router-threads.md#shared-keys), the proofs allow 0.4 to 0.6. |
 | RESP | Waits for memory on the peer and HTTP ports have no timeout. `MGET` replies that together exceed the memory for connections end one after another. One connection's `RANGE`, `SCAN` and `DBSIZE` run one at a time. |
 | Commit witnesses | An upgraded shard has none before its first leader. In one run they added 1 to 24% to the median of writes, and 15 to 49% to their p99. |

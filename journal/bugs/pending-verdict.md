@@ -10,4 +10,7 @@
 
 **Test.** `PendingVerdictTest`.
 
-**Cost.** While a wrong replica leads and a voter is absent, the range is unavailable. The leader does not hand over to the right replica.
+**The wrong leader.** At first it kept leading, so the range was unavailable for as long as a voter was down. Seed 61 showed that on an unreleased commit. It now hands over if a usable voter is not among the wrong ones
+(`wrongLeaderHandsOverWhileAVoterIsDown`).
+
+**Cost.** If it is the preferred leader, it takes the leadership back once a minute, and hands over again at once.

@@ -516,7 +516,8 @@ public enum Race implements KnownRace {
     UNCHECKED_REBUILD(Bounds.FLIPPED_ROWS, "NoFlippedRowSpreads", "A rebuild's source does not check its rows."),
     COPY_OUTVOTES_ORIGINAL(Bounds.DROPPED_ROW, "GoodRowSurvives", "The scrub counts a replica and its copy as two."),
     UNCOMPARED_DELETION(Bounds.REPLACED_VOTERS, "LastCopyIsKept", "A replaced voter deletes its rows at once."),
-    COPIES_RELEASE_ROW(Bounds.REPLACED_VOTERS, "LastCopyIsKept", "It deletes them after a pass of copies of one replica."),
+    COPIES_RELEASE_ROW(
+            Bounds.REPLACED_VOTERS, "LastCopyIsKept", "It deletes them after a pass of copies of one replica."),
     UNCONFIRMED_CHANGES(
             Bounds.DIVERGENT_CHANGES, "NoWrongChangeCommits", "A donor's leader alone vouches for its changes."),
     UNVERIFIED_CURSOR(

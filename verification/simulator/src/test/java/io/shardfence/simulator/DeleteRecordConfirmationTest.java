@@ -16,10 +16,10 @@ import io.shardfence.simulator.cluster.SimulatedNode;
 import io.shardfence.simulator.fault.WrongRows;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Shard 0 has deleted rows since a backup, and then moves its chunks or compares its replicas. An increment without their records would keep those rows. */
 class DeleteRecordConfirmationTest extends WrongRowScenario {
@@ -91,12 +91,16 @@ class DeleteRecordConfirmationTest extends WrongRowScenario {
 
         cluster.getNetwork().removeFilter(filter);
 
-        simulation.waitUntil("no replica allows an increment", () -> getServers().stream().noneMatch(node -> allowsIncrement(node, 0)));
+        simulation.waitUntil(
+                "no replica allows an increment",
+                () -> getServers().stream().noneMatch(node -> allowsIncrement(node, 0)));
     }
 
     private void deleteRecordOfLeader(int recordIndex) {
         getLeader().markWrongRows();
-        getLeader().getStateStore().delete(WrongRows.listDeleteRecordKeys(getLeader(), 0).get(recordIndex));
+        getLeader()
+                .getStateStore()
+                .delete(WrongRows.listDeleteRecordKeys(getLeader(), 0).get(recordIndex));
     }
 
     private void runScrub() {

@@ -1,11 +1,11 @@
 package io.shardfence.simulator;
 
-import io.shardfence.fakes.FakeNetwork;
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.checker.OperationType;
 import io.shardfence.fakes.Commands;
+import io.shardfence.fakes.FakeNetwork;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.Command;
@@ -205,7 +205,8 @@ class LearnerComparisonTest extends WrongRowScenario {
 
         leavingVoter.start();
 
-        simulation.waitUntil("the rows are archived", () -> leavingVoter.getDisk().hasArchivedDiscardedStores());
+        simulation.waitUntil(
+                "the rows are archived", () -> leavingVoter.getDisk().hasArchivedDiscardedStores());
     }
 
     @Test
@@ -220,7 +221,8 @@ class LearnerComparisonTest extends WrongRowScenario {
 
         cluster.getNetwork().removeFilter(filter);
 
-        simulation.waitUntil("the rows are deleted", () -> !leavingVoter.getDisk().hasDiscardedStores());
+        simulation.waitUntil(
+                "the rows are deleted", () -> !leavingVoter.getDisk().hasDiscardedStores());
         assertThat(leavingVoter.getDisk().hasArchivedDiscardedStores()).isFalse();
     }
 
@@ -228,7 +230,9 @@ class LearnerComparisonTest extends WrongRowScenario {
     void voterThatWasComparedWithItsSuccessorKeepsNoRows() {
         startWithMissingRow(1);
         simulation.runOperations(OperationType.SET, simulation.getAllKeys());
-        cluster.getNetwork().addFilter((sender, receiver, lane, message) -> !message.getScrub().hasRequestsVerdict());
+        cluster.getNetwork()
+                .addFilter(
+                        (sender, receiver, lane, message) -> !message.getScrub().hasRequestsVerdict());
         SimulatedNode leavingVoter = goodReplicas.get(0);
 
         removeServer(leavingVoter);

@@ -12,6 +12,8 @@ import io.shardfence.shard.state.ShardRules;
 import io.shardfence.shard.state.ShardState;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.RuleSet;
+import io.shardfence.simulator.cluster.SimulatedNode;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -20,6 +22,31 @@ class PendingVerdictTest extends WrongRowScenario {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void onlyTheWrongReplicaRefusesReads(boolean isLeaderWrong) {
+        findWrongReplica(isLeaderWrong);
+
+        assertThat(simulation.runOperations(OperationType.GET, simulation.getAllKeys()))
+                .extracting(DataResult::isFailure)
+                .containsOnly(isLeaderWrong);
+        simulation.checkHistory();
+    }
+
+    @Test
+    void wrongLeaderHandsOverWhileAVoterIsDown() {
+        SimulatedNode silentVoter = findWrongReplica(true);
+        SimulatedNode wrongLeader = getLeader();
+
+        silentVoter.getProcess().crash();
+
+        simulation.waitUntil(
+                "the wrong replica follows",
+                () -> wrongLeader.getRaftHost().describeLedGroups().stream().noneMatch(group -> group.getGroup() == 0));
+        assertThat(simulation.runOperations(OperationType.GET, simulation.getAllKeys()))
+                .allMatch(result -> result.status() == DataResult.Status.OK);
+        simulation.checkHistory();
+    }
+
+    /** Returns the voter that answers no further step. */
+    private SimulatedNode findWrongReplica(boolean isLeaderWrong) {
         int pageBytes = ShardRules.DEFAULT.getMaxPageBytes();
         startCluster(
                 1,
@@ -40,10 +67,6 @@ class PendingVerdictTest extends WrongRowScenario {
                 OUTCOME_STATUS_OK);
         simulation.waitUntil(
                 "the scrub found the difference", () -> state.getScrub().getDisputesCount() > 0);
-
-        assertThat(simulation.runOperations(OperationType.GET, simulation.getAllKeys()))
-                .extracting(DataResult::isFailure)
-                .containsOnly(isLeaderWrong);
-        simulation.checkHistory();
+        return cluster.getNode(silentNode);
     }
 }

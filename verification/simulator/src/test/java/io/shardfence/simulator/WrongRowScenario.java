@@ -69,14 +69,16 @@ abstract class WrongRowScenario extends ReplicaScenario {
     }
 
     FakeNetwork.MessageFilter dropComparisonRequests() {
-        FakeNetwork.MessageFilter filter = (sender, receiver, lane, message) -> !message.getScrub().hasRequestsPass();
+        FakeNetwork.MessageFilter filter =
+                (sender, receiver, lane, message) -> !message.getScrub().hasRequestsPass();
         cluster.getNetwork().addFilter(filter);
         return filter;
     }
 
     /** No comparison and no scheduled pass ends without them. */
     FakeNetwork.MessageFilter dropDigests() {
-        FakeNetwork.MessageFilter filter = (sender, receiver, lane, message) -> !message.getScrub().hasDigest();
+        FakeNetwork.MessageFilter filter =
+                (sender, receiver, lane, message) -> !message.getScrub().hasDigest();
         cluster.getNetwork().addFilter(filter);
         return filter;
     }

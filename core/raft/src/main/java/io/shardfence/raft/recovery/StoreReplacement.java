@@ -230,7 +230,8 @@ public final class StoreReplacement implements KeptStores {
 
     private void checkDiscardedStores() {
         DiskUsage usage = host.stateStore.getDiskUsage();
-        if (usage.freeBytes() < usage.getMarginBytes() || (!areDiscardedStoresPinned && holdsForAllGroups(this::isRebuiltAndCompared))) {
+        if (usage.freeBytes() < usage.getMarginBytes()
+                || (!areDiscardedStoresPinned && holdsForAllGroups(this::isRebuiltAndCompared))) {
             mayHaveDiscardedStores = false;
             stores.deleteDiscardedStores();
         }

@@ -1,6 +1,5 @@
 package io.shardfence.raft.snapshot;
 
-import java.util.Objects;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.env.DiskUsage;
@@ -20,6 +19,7 @@ import io.shardfence.raft.replication.RebuildProgress;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

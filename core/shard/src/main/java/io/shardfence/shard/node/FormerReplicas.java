@@ -44,7 +44,8 @@ final class FormerReplicas {
     void load() {
         byte[] stored = raftHost.getNodeStore().get(STORE_KEY);
         if (stored != null) {
-            stepCountsByShard.putAll(Protos.parse(FormerReplicaList.parser(), stored).getSingleOriginStepCountsMap());
+            stepCountsByShard.putAll(
+                    Protos.parse(FormerReplicaList.parser(), stored).getSingleOriginStepCountsMap());
         }
         raftHost.setDiscardedStoresPinned(!stepCountsByShard.isEmpty());
     }
@@ -62,8 +63,11 @@ final class FormerReplicas {
                     && listReplicas(server.directory().getTopology(), shard).contains(self)
                     && !replica.isComparedWith(successors)
                     && raftHost.canRetainRows(shard)) {
-                LOG.info("shard={} has replaced this replica without a comparison, so its rows stay in discarded/ until one", shard);
-                stepCountsByShard.putIfAbsent(shard, replica.getState().getScrub().getSingleOriginStepCount());
+                LOG.info(
+                        "shard={} has replaced this replica without a comparison, so its rows stay in discarded/ until one",
+                        shard);
+                stepCountsByShard.putIfAbsent(
+                        shard, replica.getState().getScrub().getSingleOriginStepCount());
                 save();
                 pendingRetentionCount++;
                 raftHost.retainRows(shard, () -> pendingRetentionCount--);
@@ -101,7 +105,8 @@ final class FormerReplicas {
         List<Integer> replicas = listReplicas(server.directory().getTopology(), shard);
         ShardReplica ownReplica = shards.find(shard);
         if (replicas.size() < 2) {
-            // No comparison will follow. A shard without replicas has moved its rows away, and two replicas confirm each move.
+            // No comparison will follow. A shard without replicas has moved its rows away, and two replicas confirm
+            // each move.
             releaseRows(shard, !replicas.isEmpty());
             return;
         } else if (ownReplica != null) {
@@ -109,8 +114,8 @@ final class FormerReplicas {
         }
         replicas.stream()
                 .filter(node -> node != server.env().nodeId())
-                .forEach(node -> server.send(
-                        node, Lane.DATA, Envelope.newBuilder().setScrub(request.setRequestsVerdict(true))));
+                .forEach(node ->
+                        server.send(node, Lane.DATA, Envelope.newBuilder().setScrub(request.setRequestsVerdict(true))));
     }
 
     private void save() {

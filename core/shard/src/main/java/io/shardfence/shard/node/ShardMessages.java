@@ -35,7 +35,12 @@ final class ShardMessages {
     private final LeaderWatches leaderWatches;
     private final RetainedShards retainedShards;
 
-    ShardMessages(ServerServices server, HostedShards shards, FormerReplicas formerReplicas, NodeHistory history, RaftHost raftHost) {
+    ShardMessages(
+            ServerServices server,
+            HostedShards shards,
+            FormerReplicas formerReplicas,
+            NodeHistory history,
+            RaftHost raftHost) {
         this.formerReplicas = formerReplicas;
         this.server = server;
         this.shards = shards;

@@ -1,7 +1,5 @@
 package io.shardfence.shard.node;
 
-import java.util.stream.Stream;
-import java.util.Optional;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Recoveries;
 import io.shardfence.protocol.Topologies;
@@ -61,7 +59,9 @@ import io.shardfence.shard.state.ShardState;
 import io.shardfence.shard.state.WriteActions;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -250,15 +250,19 @@ final class ShardReplica implements StateMachine {
 
     private void recordComparedMembers(List<Integer> equalNodes) {
         if (!equalNodes.isEmpty()) {
-            comparedMembers = Stream.concat(replica.getVoters().stream(), equalNodes.stream()).toList();
+            comparedMembers = Stream.concat(replica.getVoters().stream(), equalNodes.stream())
+                    .toList();
         }
     }
 
     /** Returns false if this replica may have a row that all of {@code successors} lack. */
     boolean isComparedWith(List<Integer> successors) {
         // A learner whose move was cancelled has only what its source had.
-        boolean isCopy = scrubReader.getCopiedFromNode() != 0 && !replica.getVoters().contains(server.env().nodeId());
-        return isCopy || comparedMembers.containsAll(successors) || state.getOwnership().getOwnedRanges().isEmpty();
+        boolean isCopy = scrubReader.getCopiedFromNode() != 0
+                && !replica.getVoters().contains(server.env().nodeId());
+        return isCopy
+                || comparedMembers.containsAll(successors)
+                || state.getOwnership().getOwnedRanges().isEmpty();
     }
 
     /** Returns the answer to a server with a {@link FormerReplicas former replica}, if this replica can give it yet. */
@@ -444,7 +448,8 @@ final class ShardReplica implements StateMachine {
             case REQUEST -> answerScrubRequest(peer, message);
             case REQUESTS_VERDICT ->
                 findComparisonVerdict()
-                        .ifPresent(verdict -> server.send(peer, Lane.DATA, Envelope.newBuilder().setScrub(verdict)));
+                        .ifPresent(verdict -> server.send(
+                                peer, Lane.DATA, Envelope.newBuilder().setScrub(verdict)));
             case SINGLE_ORIGIN_STEP_COUNT -> {
                 // FormerReplicas takes it, because the server need not have a replica.
             }

@@ -7,7 +7,9 @@ import io.shardfence.protocol.env.VersionRange;
 import io.shardfence.protocol.wire.Dispute;
 import io.shardfence.protocol.wire.DisputeState;
 import io.shardfence.protocol.wire.Envelope;
+import io.shardfence.protocol.wire.MemberHealth;
 import io.shardfence.protocol.wire.ReplicaComparison;
+import io.shardfence.protocol.wire.ReplicaState;
 import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.ScrubDigest;
 import io.shardfence.protocol.wire.ScrubMessage;
@@ -105,6 +107,7 @@ public final class ScrubDriver {
         List<Integer> nodes = listParticipants(step == null ? findDueDispute(nowMs) : step.dispute());
         if (nodes.size() < 2) {
             abandonStep();
+            handOverIfWrong();
         } else if (step == null) {
             proposeNextStep(nowMs, nodes);
         } else if (!step.voters().equals(replica.getVoters()) || !step.nodes().equals(nodes)) {
@@ -177,6 +180,26 @@ public final class ScrubDriver {
         return replica.areAllVotersUsable() ? replica.getVoters() : List.of();
     }
 
+    /** A wrong replica refuses reads until the verdict, which waits for the absent voter. A right one serves them. */
+    private void handOverIfWrong() {
+        List<Integer> wrongNodes = state.getScrub().getDisputesList().stream()
+                .flatMap(dispute -> dispute.getWrongNodesList().stream())
+                .toList();
+        int self = server.env().nodeId();
+        if (!wrongNodes.contains(self)) {
+            return;
+        }
+        List<Integer> successors = replica.describeMembers().stream()
+                .filter(member -> member.getVoter() && member.getState() == ReplicaState.REPLICA_STATE_USABLE)
+                .map(MemberHealth::getNode)
+                .filter(node -> node != self)
+                .toList();
+        // Two wrong replicas would take turns.
+        if (successors.stream().anyMatch(node -> !wrongNodes.contains(node))) {
+            replica.stepDownSuspendingPreference();
+        }
+    }
+
     private void abandonStep() {
         step = null;
         nextActionMs = server.getNowMs() + RETRY_DELAY_MS;
@@ -194,7 +217,9 @@ public final class ScrubDriver {
             }
             learners.onComparisonBegun();
             proposeProgress(state.getScrub().toBuilder()
-                    .setComparison(ReplicaComparison.newBuilder().addAllNodes(nodes).setCursor(RowCursor.getDefaultInstance())));
+                    .setComparison(ReplicaComparison.newBuilder()
+                            .addAllNodes(nodes)
+                            .setCursor(RowCursor.getDefaultInstance())));
         } else if (comparison.takeTimeout()) {
             proposePassInsteadOfComparison();
         } else if (!comparison.getNodes().stream().allMatch(learners::isPresentMember)) {

@@ -1,24 +1,24 @@
 package io.shardfence.shard.scrub;
 
-import java.util.Objects;
-import io.shardfence.shard.state.DeleteRecordScan;
-import io.shardfence.protocol.wire.Dispute;
 import io.shardfence.protocol.Disputes;
-import io.shardfence.protocol.wire.ScrubResult;
-import io.shardfence.protocol.wire.ScrubProgress;
 import io.shardfence.protocol.env.Scheduler;
+import io.shardfence.protocol.wire.Dispute;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.ScrubDigest;
 import io.shardfence.protocol.wire.ScrubMessage;
+import io.shardfence.protocol.wire.ScrubProgress;
+import io.shardfence.protocol.wire.ScrubResult;
 import io.shardfence.protocol.wire.ScrubStep;
 import io.shardfence.protocol.wire.ShardEntry;
 import io.shardfence.shard.context.ServerContext;
+import io.shardfence.shard.state.DeleteRecordScan;
 import io.shardfence.shard.state.RangeScan;
 import io.shardfence.shard.state.ReplicaOrigin;
 import io.shardfence.shard.state.ScrubScan;
 import io.shardfence.shard.state.ShardState;
 import io.shardfence.transfer.Direction;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -72,7 +72,9 @@ public final class ScrubReader {
         if (!latestStep.getNodesList().contains(server.env().nodeId()) || after.getDisputesCount() > 0) {
             return List.of();
         } else if (before.getComparison().hasCursor()) {
-            return after.getComparison().hasCursor() ? List.of() : after.getComparison().getNodesList();
+            return after.getComparison().hasCursor()
+                    ? List.of()
+                    : after.getComparison().getNodesList();
         }
         return before.hasCursor() && !after.hasCursor() ? after.getLearnersList() : List.of();
     }

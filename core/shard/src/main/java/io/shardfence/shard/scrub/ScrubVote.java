@@ -41,7 +41,11 @@ record ScrubVote(Map<Integer, ScrubMessage> answersByNode) {
     /** Replicas whose rows end at different cursors have hashed different ranges. A step of their dispute compares them again. */
     boolean hasDifferingDeleteRecords() {
         return hasCommonEnd()
-                && answersByNode.values().stream().map(ScrubMessage::getDeleteRecordHash).distinct().count() > 1;
+                && answersByNode.values().stream()
+                                .map(ScrubMessage::getDeleteRecordHash)
+                                .distinct()
+                                .count()
+                        > 1;
     }
 
     boolean hasSavedFile() {

@@ -59,7 +59,9 @@ public final class DeleteRecordScan implements AutoCloseable {
         List<KeyRange> keyRanges = new ArrayList<>();
         for (int version : versions) {
             for (ChunkRange chunks : ownedRanges) {
-                long first = selectMax(space.getFirstPosition(chunks.getStart()), range.getFrom().getPosition());
+                long first = selectMax(
+                        space.getFirstPosition(chunks.getStart()),
+                        range.getFrom().getPosition());
                 long last = selectMin(space.getLastPosition(chunks.getEnd() - 1), Disputes.getLastPosition(range));
                 if (Long.compareUnsigned(first, last) <= 0) {
                     RowCursor from = RowCursor.newBuilder().setPosition(first).build();

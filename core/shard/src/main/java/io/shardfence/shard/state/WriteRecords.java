@@ -150,7 +150,9 @@ final class WriteRecords {
         // This shard's next expiry may be due at once.
         prepare.getWriteRecordsList()
                 .forEach(record -> insertRecord(
-                        record.getValueExpires() ? record.toBuilder().clearValueExpires().build() : record));
+                        record.getValueExpires()
+                                ? record.toBuilder().clearValueExpires().build()
+                                : record));
     }
 
     boolean hasValues() {
@@ -213,7 +215,11 @@ final class WriteRecords {
 
     private WriteRecord dropValue(WriteRecord record) {
         largeValueBytes -= getLargeValueBytes(record);
-        return record.toBuilder().clearValue().clearValueExpires().setValueLost(true).build();
+        return record.toBuilder()
+                .clearValue()
+                .clearValueExpires()
+                .setValueLost(true)
+                .build();
     }
 
     private static int getLargeValueBytes(WriteRecord record) {
