@@ -30,7 +30,7 @@ Figures are of 0.7.0 or its development builds, unless they name another version
 | Commit witnesses | An upgraded shard has none before its first leader. In one run they added 1 to 24% to the median of writes, and 15 to 49% to their p99. |
 | Users | Roles have no key prefixes. Reads and writes of rows are not audited, and the records of `export`, `import` and `snapshot` come from the command. The client's jar is not published. |
 | Monitoring | No metric has the timeouts of Java clients, or the latency of `SCAN` and `RANGE`. |
-| Backup | No backup runs during a full one. `verify DIR` does not know that a snapshot file is unconfirmed. The files of a failed merge [stay](bugs/backups-9.md) if the leader changes just then, or if a paused merge is aborted. |
+| Backup | No backup runs during a full one. The files of a failed merge [stay](bugs/backups-9.md) if the leader changes just then, or if a paused merge is aborted. |
 | Backup | Verifications and merges follow `--server-rate`, but not the latency budget. An export runs on one thread. |
 | Loads | `import` and `restore DIR` need their command until the end. The pin of a restore whose command was closed stays. Each segment of an import fails its shard's open watches. |
 | Repair | Above a mean of 12 copysets a server, a repair copies up to 1.5 times the lost replicas. |

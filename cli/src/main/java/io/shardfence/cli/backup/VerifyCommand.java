@@ -1,5 +1,7 @@
 package io.shardfence.cli.backup;
 
+import java.util.Map;
+import java.util.List;
 import io.shardfence.api.backup.BackupSet;
 import io.shardfence.backup.repository.Repository;
 import io.shardfence.cli.support.ExitCodes;
@@ -43,17 +45,25 @@ public final class VerifyCommand extends RepositoryJobCommand {
         } else if (directory != null && onlyNew) {
             throw new IllegalArgumentException("--new needs --repository");
         } else if (directory != null) {
-            verifyDirectory(directory);
-            return ExitCodes.OK;
+            return verifyDirectory(directory);
         }
         return verifyRepository();
     }
 
-    private void verifyDirectory(Path source) throws IOException, InterruptedException {
+    private int verifyDirectory(Path source) throws IOException, InterruptedException {
         BackupSet backup = stopIdOption.verifyDirectory(source);
-        printResult(
-                BackupReports.createTree(source, backup),
-                () -> BackupReports.formatSummary("verified", source, backup));
+        Map<String, Object> tree = BackupReports.createTree(source, backup);
+        List<Integer> unconfirmedShards = backup.listUnconfirmedShards();
+        tree.put("unconfirmed_shards", unconfirmedShards);
+        int exitCode = unconfirmedShards.isEmpty()
+                ? ExitCodes.OK
+                : BackupReports.reportRejection(
+                        "the snapshots may lack rows of shards " + unconfirmedShards
+                                + ", which no second replica has confirmed, as their .unconfirmed files record",
+                        tree,
+                        this::printNotice);
+        printResult(tree, () -> BackupReports.formatSummary("verified", source, backup));
+        return exitCode;
     }
 
     private int verifyRepository() throws IOException, InterruptedException {

@@ -79,7 +79,14 @@ public final class Backup implements Closeable {
                         shard.getNodesCount(),
                         path,
                         () -> {});
-                cut.checkConfirmation(shard, node.get());
+                Path marker = BackupSet.getUnconfirmedMarker(directory, shard.getShard());
+                if (cut.checkConfirmation(shard, node.get())) {
+                    Files.deleteIfExists(marker);
+                } else {
+                    writtenFiles.add(marker);
+                    Files.write(marker, new byte[0]);
+                    DurableFiles.syncDirectory(directory);
+                }
                 cut.releaseShard(shard.getShard());
                 return path;
             });

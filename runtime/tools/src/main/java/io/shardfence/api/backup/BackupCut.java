@@ -142,8 +142,8 @@ public final class BackupCut implements AutoCloseable {
         return BackupQuery.newBuilder().setBackupId(backupId).setCutIndex(shard.getIndex());
     }
 
-    /** Asks {@code node}, from which the shard was downloaded, whether a second replica has confirmed every page. Silence counts as no. */
-    void checkConfirmation(ShardCut cut, int node) {
+    /** Returns whether {@code node}, from which the shard was downloaded, says that a second replica has confirmed every page. */
+    boolean checkConfirmation(ShardCut cut, int node) {
         BackupQuery query =
                 createQuery(cut).setAction(CutAction.CUT_ACTION_RETAIN).build();
         BackupReply reply = client.sendBackupQuery(node, cut.getShard(), query, QUERY_TIMEOUT)
@@ -152,7 +152,9 @@ public final class BackupCut implements AutoCloseable {
                 .getBackup();
         if (reply.getUnconfirmed() || reply.getCut().getIndex() != cut.getIndex()) {
             unconfirmedShards.add(cut.getShard());
+            return false;
         }
+        return true;
     }
 
     /** Returns the downloaded shards of which some rows may not have been confirmed by a second replica, ascending. */

@@ -73,6 +73,14 @@ public final class BackupSet {
                 .orElseThrow();
     }
 
+    /** Returns the shards whose rows {@link Backup} has downloaded without the confirmation of a second replica, ascending. */
+    public List<Integer> listUnconfirmedShards() {
+        return snapshots.stream()
+                .map(snapshot -> snapshot.header().shard())
+                .filter(shard -> Files.exists(getUnconfirmedMarker(Path.of(getLocation()), shard)))
+                .toList();
+    }
+
     public long getRowCount() {
         return snapshots.stream().mapToLong(SnapshotInfo::rowCount).sum();
     }
@@ -92,6 +100,11 @@ public final class BackupSet {
         bytes.put(clusterId);
         snapshots.forEach(snapshot -> bytes.putLong(snapshot.header().timeUs()).putInt(snapshot.checksum()));
         return UUID.nameUUIDFromBytes(bytes.array()).toString();
+    }
+
+    /** It is an empty file of its own, because the confirmation is known only once the snapshot is complete. */
+    static Path getUnconfirmedMarker(Path directory, int shard) {
+        return directory.resolve("shard-" + shard + ".unconfirmed");
     }
 
     static List<Path> listSnapshotFiles(Path directory) throws IOException {
