@@ -49,4 +49,20 @@ A voter now links its table files into `discarded/` before it deletes the rows, 
 
 If both other replicas are replaced before any comparison has seen the difference, the row reads as "not found": nothing tells that replica from a right one. The first of those tests has this as an expected failure.
 By reading, the same holds after a comparison if no server could save the range, because no file then keeps the dispute open.
-The row then remains in `damaged-TIME/`, unless the disks lacked room for a second copy, or the replica left its server before its comparison. All this takes a fault that no checksum shows, and two more within one comparison.
+The row then remains in `damaged-TIME/`, unless the disks lacked room for a second copy or the shard has two replicas. A voter that was replaced [keeps its rows](known-9.md) too. All this takes a fault that no checksum shows, and two more within one comparison.
+
+### The attempt
+
+A build marked each range as undecided when a pass found that three voters had one origin.
+Of the simulator's seeds 1 to 40, six (7, 9, 13, 19, 20 and 38) then refused a shard's reads, although no fault of theirs drops a row: any two overlapping rebuilds leave one origin.
+Only an operator could end that outage, and no command would tell them whether a row is missing. The build was not kept.
+
+### Why the kept rows cannot narrow the refusal
+
+The kept rows are those of an earlier log index, and the entries since then may be discarded, which is the usual reason for a rebuild. Take a key that the kept rows have and the source lacks.
+In one run the source has lost it. In another a user has deleted it since that index. The row tables are the same in both runs, so "not found" is wrong in one and required in the other.
+The other state need not differ either: a shard records deletes only once it has had a backup and within a budget, it samples only some rows of a large chunk, and write records leave with the session's next write.
+A refusal of the differing keys would thus refuse every key that was deleted while a replica was away. An outdated value is hidden in the same way, because a row does not have the index of its write.
+
+A fix needs new state: each shard would record the keys that it changes from the moment that a voter stops applying, until that voter's successor is compared. A reader of the kept stores, which may be damaged, would compare the other keys.
+Neither exists, and that design was not built.

@@ -1,7 +1,5 @@
 package io.shardfence.cli.backup;
 
-import java.util.Map;
-import java.util.List;
 import io.shardfence.api.backup.BackupSet;
 import io.shardfence.backup.repository.Repository;
 import io.shardfence.cli.support.ExitCodes;
@@ -12,6 +10,8 @@ import io.shardfence.protocol.wire.JobResult;
 import io.shardfence.protocol.wire.VerifySpec;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -13,7 +13,8 @@ import org.junit.jupiter.api.io.TempDir;
 class UnconfirmedSnapshotsTest {
     @Test
     void verifyRejectsADirectoryWithAnUnconfirmedShard(@TempDir Path directory) throws Exception {
-        try (Stream<Path> files = Files.list(Path.of(getClass().getResource("/snapshots-0.2.0").toURI()))) {
+        try (Stream<Path> files =
+                Files.list(Path.of(getClass().getResource("/snapshots-0.2.0").toURI()))) {
             for (Path file : files.toList()) {
                 Files.copy(file, directory.resolve(file.getFileName()));
             }
@@ -21,7 +22,8 @@ class UnconfirmedSnapshotsTest {
         Cli.runCommand("verify", directory.toString()).expectExitCode(0);
         Files.createFile(directory.resolve("shard-0.unconfirmed"));
 
-        CliResult result = Cli.runCommand("verify", directory.toString(), "--json").expectExitCode(3);
+        CliResult result =
+                Cli.runCommand("verify", directory.toString(), "--json").expectExitCode(3);
 
         assertThat(result.parseJson().get("unconfirmed_shards")).hasToString("[0]");
     }
