@@ -57,6 +57,12 @@ final class FakePageServer implements AutoCloseable {
                         Json.formatBytes(handler.apply(exchange.getRequestURI().getQuery()))));
     }
 
+    /** From now on answers {@code resource} with status 403. */
+    void refuseRequests(String resource, Message error) {
+        server.removeContext("/v1/" + resource);
+        server.createContext("/v1/" + resource, exchange -> sendBody(exchange, 403, "application/json", Json.formatBytes(error)));
+    }
+
     @Override
     public void close() {
         server.stop(0);
@@ -76,9 +82,13 @@ final class FakePageServer implements AutoCloseable {
     }
 
     private static void sendBody(HttpExchange exchange, String contentType, byte[] body) throws IOException {
+        sendBody(exchange, 200, contentType, body);
+    }
+
+    private static void sendBody(HttpExchange exchange, int status, String contentType, byte[] body) throws IOException {
         try (exchange) {
             exchange.getResponseHeaders().set("Content-Type", contentType);
-            exchange.sendResponseHeaders(200, body.length);
+            exchange.sendResponseHeaders(status, body.length);
             exchange.getResponseBody().write(body);
         }
     }

@@ -1,5 +1,7 @@
 package io.shardfence.cli.monitoring;
 
+import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.wire.ErrorReply;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.cli.fixture.Browser;
@@ -105,7 +107,39 @@ class WebPageDetailsTest {
         assertThat(openPage().select("#backups tbody tr").eachText())
                 .containsExactly(
                         "Running (upload) tuesday 5 min ago 1970-01-01 23:55:00 UTC",
-                        "Last finished monday 3.0 h ago 1970-01-01 21:00:00 UTC It holds the rows as of this time.");
+                        "Last finished monday 3.0 h ago 1970-01-01 21:00:00 UTC This is the time of its cut, as of which it holds the rows.");
+    }
+
+    @Test
+    void showsAPausedBackupWithoutATotalThatIsUnknown() throws Exception {
+        status.addActiveJobsBuilder()
+                .setId("tuesday")
+                .setKind("backup")
+                .setStage("upload")
+                .setState(JobState.JOB_STATE_PAUSED)
+                .setBeginTimeUs(NOW_US)
+                .getProgressBuilder()
+                .setItemsDone(1)
+                .setItemsTotal(9)
+                .setBytesDone(1 << 20);
+
+        Document page = openPage();
+
+        assertThat(page.select("#backups tbody tr").eachText().get(0)).startsWith("Paused (upload)").endsWith("1 of 9 items 1.0 MiB");
+        assertThat(page.select("#completion").text()).contains("Job tuesday: upload.");
+    }
+
+    @Test
+    void offersTheLoginToAUserWhoseRoleMayNotSeeThePage() throws Exception {
+        String url = server.serveReplies(status.build(), shards.build());
+        server.refuseRequests("status", ErrorReply.newBuilder().setOutcome(Outcomes.createRejected("the role may not read")).build());
+        browser.openPage(url);
+
+        browser.waitForElement("#error:contains(the role may not read)");
+
+        browser.evaluateScript("document.getElementById('token').value = 'password'; document.getElementById('login').dispatchEvent(new Event('submit')); ''");
+
+        assertThat(browser.waitForElement("#login:not([hidden])").select("#error").text()).contains("the role may not read");
     }
 
     @Test

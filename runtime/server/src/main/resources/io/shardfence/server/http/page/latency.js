@@ -19,15 +19,15 @@ function getFailureRatio(summary) {
 }
 
 /** @param {Reply[]} latencies @returns {import('./verdicts.js').Verdict} */
-function assessLatencies(latencies) {
+export function assessLatencies(latencies) {
   const active = latencies.filter(({ current }) => current);
-  if (!active.length) return { severity: 'neutral', label: 'No traffic', detail: 'No read or write has finished in the last 10 s.' };
+  if (!active.length) return { severity: 'neutral', label: 'Nothing measured', detail: 'No server has reported a finished read or write in the last 10 s. There is no traffic, or its servers hang.' };
   const failing = active.find(({ current }) => current.failure_count > 0);
   if (failing) {
     return { severity: 'critical', label: 'Requests fail', detail: `${describeSeries(failing)}: ${failing.current.failure_count} of ${failing.current.operation_count} failed in the last 10 s.` };
   }
   const compared = active.filter(({ baseline }) => baseline);
-  if (!compared.length) return { severity: 'neutral', label: 'No comparison', detail: 'No job, move or repair runs, or no traffic was measured before it.' };
+  if (!compared.length) return { severity: 'neutral', label: 'No comparison', detail: 'The leader has no measurement from before the present job, move or repair, or none runs.' };
   const getRatio = (/** @type {Reply} */ { current, baseline }) => current.p99_us / Math.max(1, baseline.p99_us);
   const [worst] = compared
     .filter((latency) => getRatio(latency) >= MIN_SLOWDOWN_RATIO && latency.current.p99_us - latency.baseline.p99_us >= MIN_SLOWDOWN_US)
@@ -37,10 +37,13 @@ function assessLatencies(latencies) {
     : { severity: 'ok', label: 'As before the work', detail: `No p99 has risen by both half and ${formatLatency(MIN_SLOWDOWN_US)}.` };
 }
 
+/** @param {import('./verdicts.js').Verdict} verdict */
+export function showLatencyVerdict({ severity, label, detail }) {
+  updateChildren(getElement('latency-verdict'), createLabel(severity, label), createElement('span', {}, `. ${detail}`));
+}
+
 /** @param {Reply[]} latencies */
 export function showLatencies(latencies) {
-  const { severity, label, detail } = assessLatencies(latencies);
-  updateChildren(getElement('latency-verdict'), createLabel(severity, label), createElement('span', {}, `. ${detail}`));
   fillTable('latency', ['Operations', 'Per second', 'Median', 'Median before', 'p99', 'p99 before', 'Failed'], latencies.map((latency) => {
     const { current, baseline } = latency;
     const formatField = (/** @type {string} */ field) => [current, baseline].map((summary) => (summary ? formatLatency(summary[field]) : ''));

@@ -3,7 +3,7 @@ import { showBackups } from './backups.js';
 import { drawLoad, drawTimeline, enableBarSelection } from './charts.js';
 import { createElement, createLabel, getElement, setText, updateChildren } from './dom.js';
 import { formatBytes } from './format.js';
-import { showLatencies } from './latency.js';
+import { assessLatencies, showLatencies, showLatencyVerdict } from './latency.js';
 import { findProblems } from './problems.js';
 import { showActiveWork, showEndedJobs, showHolds, showMoves, showNodes, showProblems, showShards } from './tables.js';
 import { assessAvailability, assessCompletion, assessProblems, assessSnapshots, describeState, UNKNOWN_VERDICT } from './verdicts.js';
@@ -54,6 +54,8 @@ async function fetchReply(resource, parameters = {}) {
   }).catch(() => Promise.reject(new Error('This node does not answer. Open the page of another coordinator.')));
   if (response.status === 401) throw new LoginError(token ? 'That is not a token of this cluster.' : 'Enter the content of credentials/read-only.token.');
   const reply = await response.json();
+  // The password of a reader or writer is valid, but only another login can show the page.
+  if (response.status === 403 && token) throw new LoginError(describeErrorReply(reply));
   if (!response.ok) throw new Error(describeErrorReply(reply));
   return reply;
 }
@@ -113,6 +115,7 @@ function showVerdicts() {
     attention: assessProblems(problems),
   };
   Object.entries(verdicts).forEach(([id, verdict]) => showVerdict(id, isCurrent ? verdict : UNKNOWN_VERDICT));
+  showLatencyVerdict(isCurrent ? assessLatencies(status.user_latencies) : UNKNOWN_VERDICT);
   showHolds(status, isCurrent);
 }
 

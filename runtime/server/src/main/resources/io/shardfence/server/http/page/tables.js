@@ -51,7 +51,7 @@ export function createProgress(progress) {
   const unit = ['replicas', 'items'].find((name) => progress[`${name}_total`]) ?? 'chunks';
   const { [`${unit}_done`]: doneCount, [`${unit}_total`]: totalCount, bytes_done: doneBytes, bytes_total: totalBytes } = progress;
   const bar = createElement('progress', { value: String(totalBytes ? doneBytes / totalBytes : doneCount / Math.max(1, totalCount)) });
-  return createElement('span', {}, bar, doneCount, ' of ', totalCount, ` ${unit}\n${formatBytes(doneBytes)} of ${formatBytes(totalBytes)}`);
+  return createElement('span', {}, bar, doneCount, ' of ', totalCount, ` ${unit}\n${formatBytes(doneBytes)}${totalBytes || !doneBytes ? ` of ${formatBytes(totalBytes)}` : ''}`);
 }
 
 /** @param {Reply} status */

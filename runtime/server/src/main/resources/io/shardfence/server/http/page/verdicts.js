@@ -86,7 +86,7 @@ export function assessCompletion(status) {
   return {
     severity: 'neutral',
     label: finishTimeUs ? `In about ${formatDuration(finishTimeUs - status.time_us)}` : lastJob.state === 'paused' ? 'Paused' : 'No estimate',
-    detail: `${lastJob.id ? `Job ${lastJob.id}` : lastJob.kind === 'rebalance' ? 'Rebalance' : 'Replica moves'}: ${describeRemainingWork(lastJob)}${lastJob.waiting_for ? `, waiting for ${lastJob.waiting_for}` : ''}.`
+    detail: `${lastJob.id ? `Job ${lastJob.id}` : lastJob.kind === 'rebalance' ? 'Rebalance' : 'Replica moves'}: ${describeRemainingWork(lastJob) || lastJob.stage || lastJob.state}${lastJob.waiting_for ? `, waiting for ${lastJob.waiting_for}` : ''}.`
       + (otherCount ? ` ${formatCount(otherCount, 'other item')} below.` : ''),
   };
 }
