@@ -53,6 +53,7 @@ public final class Main {
                     @Override
                     public int execute(CommandLine.ParseResult parsed) {
                         requireDecodedArguments(arguments, commandLine);
+                        requireExpandedPaths(parsed);
                         return preloader.execute(parsed);
                     }
                 })
@@ -74,6 +75,19 @@ public final class Main {
                         commandLine,
                         "argument '" + argument + "' has U+FFFD, or bytes that are not valid in the locale's encoding "
                                 + System.getProperty("native.encoding"));
+            }
+        }
+    }
+
+    /** A shell leaves the tilde in {@code --output=~/file}, which would create a directory with the name {@code ~}. */
+    private static void requireExpandedPaths(CommandLine.ParseResult parsed) {
+        for (CommandLine.ParseResult level = parsed; level != null; level = level.subcommand()) {
+            for (CommandLine.Model.ArgSpec argument : level.matchedArgs()) {
+                if (argument.type() == Path.class && argument.<Object>getValue() instanceof Path path && path.startsWith("~")) {
+                    throw new CommandLine.ParameterException(
+                            level.commandSpec().commandLine(),
+                            "the shell has not expanded the ~ in '" + path + "'; write $HOME instead");
+                }
             }
         }
     }

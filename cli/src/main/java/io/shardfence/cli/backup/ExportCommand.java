@@ -1,5 +1,6 @@
 package io.shardfence.cli.backup;
 
+import java.util.Optional;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.backup.ChangeCounter;
 import io.shardfence.api.backup.ClusterExport;
@@ -84,7 +85,7 @@ public final class ExportCommand extends ClusterCommand {
                     /* needsCluster= */ false);
             BackupExport export = new BackupExport(new BackupReader(repository, manifest), selection);
             if (baseBackupId == null) {
-                return writeRows(export::readRows, selection, manifest);
+                return writeRows(export::readRows, manifest);
             }
             BackupManifest baseManifest = new Catalog(repository).readManifest(baseBackupId);
             if (repositoryOptions.selectsByTime()) {
@@ -92,7 +93,7 @@ public final class ExportCommand extends ClusterCommand {
             }
             BackupReports.warnOfDefect(baseManifest, this::printNotice);
             BackupReader base = new BackupReader(repository, baseManifest);
-            return writeRows(writer -> export.readChanges(base, writer), selection, manifest);
+            return writeRows(writer -> export.readChanges(base, writer), manifest);
         }
     }
 
@@ -103,12 +104,14 @@ public final class ExportCommand extends ClusterCommand {
         try (ShardfenceClient client = ShardfenceClient.connect(getClusterFile(), getTimeout())) {
             ClusterExport export =
                     new ClusterExport(client, getClusterFile().shards().size(), getTimeout());
-            return writeRows(writer -> silentShards = export.readRows(selection, writer), selection, null);
+            return writeRows(writer -> silentShards = export.readRows(selection, writer), null);
         }
     }
 
-    private int writeRows(RowOutput.ChangeSource source, RowSelection selection, @Nullable BackupManifest manifest)
+    private int writeRows(RowOutput.ChangeSource selectedRows, @Nullable BackupManifest manifest)
             throws IOException, InterruptedException {
+        Optional<ListedKeys> listedKeys = selectionOptions.findListedKeys();
+        RowOutput.ChangeSource source = listedKeys.map(keys -> keys.limitSource(selectedRows)).orElse(selectedRows);
         ChangeCounter counter =
                 rowWriter != null ? RowOutput.printRows(source, rowWriter) : RowOutput.replaceFile(source, output);
         Map<String, Object> tree = BackupReports.addCounts(BackupReports.createOkTree(), counter.getRows());
@@ -125,8 +128,8 @@ public final class ExportCommand extends ClusterCommand {
         if (baseBackupId != null) {
             tree.put("delete_count", counter.getDeleteCount());
             text.append(", ").append(Text.formatCount(counter.getDeleteCount(), "delete"));
-        } else if (selectionOptions.hasKeysFile()) {
-            long missingCount = selection.findKeys().orElseThrow().size()
+        } else if (listedKeys.isPresent()) {
+            long missingCount = listedKeys.orElseThrow().getKeyCount()
                     - counter.getRows().getRowCount();
             tree.put("missing_count", missingCount);
             text.append(", ").append(Text.formatCount(missingCount, "key")).append(" without a row");

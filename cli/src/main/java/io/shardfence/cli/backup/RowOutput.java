@@ -1,5 +1,6 @@
 package io.shardfence.cli.backup;
 
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
@@ -43,6 +44,9 @@ final class RowOutput {
             try (FileChannel channel = FileChannel.open(partialFile, StandardOpenOption.WRITE)) {
                 counter =
                         writeLines(source, new BufferedOutputStream(Files.newOutputStream(partialFile), BUFFER_BYTES));
+                if (Files.exists(target)) {
+                    DurableFiles.copyOwnerAndMode(target, partialFile, Set.of());
+                }
                 channel.force(true);
                 Files.move(partialFile, target, StandardCopyOption.ATOMIC_MOVE);
             } finally {

@@ -1,5 +1,6 @@
 package io.shardfence.cli.backup;
 
+import java.util.Optional;
 import com.google.protobuf.ByteString;
 import io.shardfence.api.backup.KeyListFile;
 import io.shardfence.api.backup.RowSelection;
@@ -39,8 +40,11 @@ final class RowSelectionOptions {
             description = "Only these positions, as percentages or 16 hex digits.")
     private @Nullable String range;
 
-    boolean hasKeysFile() {
-        return keysFile != null;
+    private @Nullable ListedKeys listedKeys;
+
+    /** Returns the keys that {@link #createSelection} has read from {@code --keys-file}. */
+    Optional<ListedKeys> findListedKeys() {
+        return Optional.ofNullable(listedKeys);
     }
 
     RowSelection createSelection() throws IOException {
@@ -55,7 +59,8 @@ final class RowSelectionOptions {
         } else if (base64Key != null) {
             return RowSelection.selectKeys(List.of(decodeKey(base64Key)));
         } else if (keysFile != null) {
-            return RowSelection.selectKeys(KeyListFile.readKeys(keysFile));
+            listedKeys = new ListedKeys(KeyListFile.readKeys(keysFile));
+ return listedKeys.createSelection();
         } else if (prefix != null) {
             if (prefix.isEmpty()) {
                 // An unset shell variable would otherwise select every row.

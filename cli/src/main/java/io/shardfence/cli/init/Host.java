@@ -1,5 +1,7 @@
 package io.shardfence.cli.init;
 
+import java.util.function.BiPredicate;
+import java.util.Set;
 import io.shardfence.coordinator.state.FailureDomain;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,6 +32,12 @@ public record Host(String name, String zone) {
     private static final Pattern HEADER = Pattern.compile(
             HOST_TITLE + "(" + ZONE_TITLE + ")?|" + AMBIGUOUS_TITLE.pattern() + ZONE_TITLE, Pattern.CASE_INSENSITIVE);
 
+    private static final Pattern LOGIN_NAME =
+            Pattern.compile("root|admin|user|ubuntu|debian|centos|ec2-user|azureuser|deploy|shardfence");
+    private static final Pattern IP_ADDRESS = Pattern.compile("[0-9]+(\\.[0-9]+){3}|.*:.*:.*");
+    private static final Pattern ZONE_NAME =
+            Pattern.compile(ZONE_WORD + "([_-]?([a-z]|[0-9]+[a-z]?))?", Pattern.CASE_INSENSITIVE);
+
     /** Refuses two spellings of one host or zone, which would count as separate failure domains. */
     static void requireOneSpelling(List<Host> hosts) {
         requireOneSpelling("hosts", hosts.stream().map(Host::name).toList());
@@ -53,11 +61,24 @@ public record Host(String name, String zone) {
         if (fields.length > 2 || Arrays.asList(fields).contains("")) {
             throw new IllegalArgumentException("a host must be HOST or HOST@ZONE, but is '" + text + "'");
         }
+        if (text.contains("@") && LOGIN_NAME.matcher(fields[0]).matches()) {
+            throw new IllegalArgumentException("'" + text + "' looks like USER@HOST, but must be HOST or HOST@ZONE; omit the user");
+        }
         return new Host(fields[0], fields.length == 2 ? fields[1] : "");
     }
 
     /** Reads one host from each line, ignoring a header, blank lines and comments that begin with {@code #}. */
     public static List<Host> readFile(Path path) {
+        return readFile(path, Host::mayLackZone, "");
+    }
+
+    /** As {@link #readFile(Path)}, for hosts that join a cluster. Without a header, their zones must be among {@code knownZones}. */
+    public static List<Host> readFile(Path path, Set<String> knownZones) {
+        return readFile(path, (host, hosts) -> !knownZones.contains(host.zone()), "the cluster has no such zone, so ");
+    }
+
+    /** Only a header with two titles proves that a second field is a zone, and not another host or an alias. */
+    private static List<Host> readFile(Path path, BiPredicate<Host, List<Host>> hasDoubtfulZone, String reason) {
         List<String> lines;
         try {
             lines = Files.readString(path).replace("\uFEFF", "").lines().toList();
@@ -66,9 +87,13 @@ public record Host(String name, String zone) {
         }
         List<Host> hosts = new ArrayList<>();
         boolean hasHeader = false;
+        boolean hasZoneTitle = false;
         for (int index = 0; index < lines.size(); index++) {
             try {
-                hasHeader |= addLine(hosts, lines.get(index), hasHeader);
+                String text = removePadding(lines.get(index));
+                boolean isHeader = addLine(hosts, text, hasHeader);
+                hasHeader |= isHeader;
+                hasZoneTitle |= isHeader && text.matches("(?i).*" + ZONE_TITLE);
             } catch (IllegalArgumentException e) {
                 throw new IllegalArgumentException(path + ": line " + (index + 1) + ": " + e.getMessage(), e);
             }
@@ -77,7 +102,32 @@ public record Host(String name, String zone) {
             throw new IllegalArgumentException(path + ": '" + hosts.get(0).name()
                     + "' may be a header or a host; begin the file with the header 'host' or 'host zone'");
         }
+        for (Host host : hasZoneTitle ? List.<Host>of() : hosts) {
+            if (!host.zone().isEmpty() && hasDoubtfulZone.test(host, hosts)) {
+                throw new IllegalArgumentException(path + ": '" + host.name() + " " + host.zone()
+                        + "' would put host " + host.name() + " into zone " + host.zone() + ", but " + reason
+                        + "that may be a mistake; put one 'HOST [ZONE]' on each line, or confirm the zones with the header 'host zone'");
+            }
+        }
         return hosts;
+    }
+
+    /** Returns whether the fields look like two hosts, like a line of /etc/hosts, or like a zone and then a host. */
+    private boolean mayLackZone(List<Host> hosts) {
+        if (ZONE_NAME.matcher(zone).matches()) {
+            return false;
+        }
+        boolean isNumberedLikeHost = zone.matches(".*[0-9].*")
+                && name.replaceAll("[0-9]+", "0").equalsIgnoreCase(zone.replaceAll("[0-9]+", "0"));
+        boolean mayBeAlias = IP_ADDRESS.matcher(name).matches()
+                && zone.matches(".*(\\..*|[0-9])")
+                && hosts.stream().noneMatch(other -> other.zone().equals(zone) && !other.name().equals(name));
+        return isNumberedLikeHost || mayBeAlias || IP_ADDRESS.matcher(zone).matches() || ZONE_NAME.matcher(name).matches();
+    }
+
+    /** Removes a comment, and the quotes and final separators that a spreadsheet adds. */
+    private static String removePadding(String line) {
+        return line.replaceFirst("#.*", "").replace("\"", "").replaceAll("^\\h+|[\\h,;]+$", "");
     }
 
     /** No list of titles is complete, so a first line that is unlike all the others is suspect too. */
@@ -96,9 +146,7 @@ public record Host(String name, String zone) {
     }
 
     /** Returns whether the line is a header. */
-    private static boolean addLine(List<Host> hosts, String line, boolean hasHeader) {
-        // A spreadsheet quotes cells and pads rows with separators.
-        String text = line.replaceFirst("#.*", "").replace("\"", "").replaceAll("^\\h+|[\\h,;]+$", "");
+    private static boolean addLine(List<Host> hosts, String text, boolean hasHeader) {
         if (HEADER.matcher(text).matches()) {
             if (!hosts.isEmpty()) {
                 throw new IllegalArgumentException("the header '" + text + "' follows host '"

@@ -1,5 +1,7 @@
 package io.shardfence.cli.membership;
 
+import io.shardfence.cli.query.ClusterNodes;
+import java.time.Duration;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.cli.support.ChangeCommand;
 import io.shardfence.cli.support.ClusterFileLock;
@@ -20,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Changes the membership in the coordinator log, and then in the cluster file. */
 abstract class ChangeNodeCommand extends ChangeCommand {
+    private static final Duration TOPOLOGY_TIMEOUT = Duration.ofSeconds(2);
+
     /** Returns the node that joins, if any. Its default ports depend on the nodes that {@code file} lists. */
     abstract @Nullable NodeEntry createAddedNode(ClusterFile file, @Nullable NodeInfo recorded);
 
@@ -66,7 +70,7 @@ abstract class ChangeNodeCommand extends ChangeCommand {
             reportLeftNode(getAddedName());
         }
         NodeEntry member = hasLeft ? null : numbered;
-        updateClusterFile(reply, member, isKept ? "" : removedName, removedNames);
+        updateClusterFile(admin, reply, member, isKept ? "" : removedName, removedNames);
         return reportReply(
                 reply, () -> describeChange(member, removedName) + describeJob(file, removedName, reply.getId()));
     }
@@ -122,9 +126,9 @@ abstract class ChangeNodeCommand extends ChangeCommand {
     }
 
     private void updateClusterFile(
-            CommandReply reply, @Nullable NodeEntry added, String removedName, List<String> removedNames)
+            AdminClient admin, CommandReply reply, @Nullable NodeEntry added, String removedName, List<String> removedNames)
             throws IOException {
-        saveClusterFile(reply, () -> {
+        saveClusterFile(admin, reply, () -> {
             ClusterFile file =
                     ClusterFileEdits.dropNodes(ClusterFile.load(getClusterFile().path()), removedNames);
             for (String name : removedName.isEmpty() ? List.<String>of() : listMoreRemovedNames()) {
@@ -135,14 +139,20 @@ abstract class ChangeNodeCommand extends ChangeCommand {
     }
 
     /** Saves the result of {@code edit}, after the cluster has accepted the command of {@code reply}. */
-    final void saveClusterFile(CommandReply reply, Supplier<ClusterFile> edit) throws IOException {
+    final void saveClusterFile(AdminClient admin, CommandReply reply, Supplier<ClusterFile> edit) throws IOException {
+        ClusterFile file;
         try {
-            edit.get().save();
+            file = edit.get();
+            file.save();
         } catch (RuntimeException e) {
             printNotice("The cluster has changed, but its file has not. Fix the cause below, and repeat this command"
                     + " with --id " + Text.quoteForShell(reply.getId()));
             // Exit code 2 would claim that nothing was recorded.
             throw new IOException(e.getMessage(), e);
+        }
+        if (reply.getOutcome().getNodeId() != 0) {
+            ClusterFileEdits.describeMissingNodes(file, ClusterNodes.listNodes(admin.withTimeout(TOPOLOGY_TIMEOUT), file))
+                    .ifPresent(this::printNotice);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.shardfence.cli.membership;
 
+import java.util.Optional;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.NodeEntry;
 import java.nio.file.Path;
@@ -45,6 +46,18 @@ final class ClusterFileEdits {
             result = findNode(result, name) == null ? result : result.withoutNode(name);
         }
         return result;
+    }
+
+    /** The topology has no data directories, so the entries that an outdated copy lacks cannot be written from it. */
+    static Optional<String> describeMissingNodes(ClusterFile file, List<NodeEntry> members) {
+        List<String> names = members.stream()
+                .map(NodeEntry::name)
+                .filter(name -> findNode(file, name) == null)
+                .toList();
+        return names.isEmpty()
+                ? Optional.empty()
+                : Optional.of("warning: " + file.path() + " lacks " + String.join(", ", names)
+                        + ", which the cluster still lists; unless they are leaving, copy their entries from a newer file before you distribute this one");
     }
 
     /** Gives {@code nodes} consecutive ids from {@code firstId}. */

@@ -1,5 +1,8 @@
 package io.shardfence.cli.membership;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.Set;
 import io.shardfence.cli.init.Host;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.NodeEntry;
@@ -74,6 +77,11 @@ final class NewNodeOptions {
                 Objects.requireNonNullElse(zone, defaults.zone()),
                 Objects.requireNonNullElse(dataDirectory, defaults.dataDirectory()),
                 defaults.storageMemoryMib());
+    }
+
+    /** Returns the zones of {@code file} and that of {@code --zone}. */
+    Set<String> collectKnownZones(ClusterFile file) {
+        return Stream.concat(file.nodes().stream().map(NodeEntry::zone), Stream.ofNullable(zone)).collect(Collectors.toSet());
     }
 
     /** Returns a server for each of {@code hosts} on which {@code file} has none, with the next free names. */

@@ -92,13 +92,14 @@ public final class NodeCommand extends CommandGroup {
             }
             try (ClusterFileLock unused =
                     ClusterFileLock.acquireLock(getClusterFile().path(), getTimeout())) {
-                return addServers(admin, Host.readFile(hostsFile));
+                return addServers(admin, hostsFile);
             }
         }
 
         /** A retry finds the same cluster file and so sends the same command, or finds that every host has its server. */
-        private int addServers(AdminClient admin, List<Host> hosts) throws IOException {
+        private int addServers(AdminClient admin, Path hostsPath) throws IOException {
             ClusterFile savedFile = ClusterFile.load(getClusterFile().path());
+            List<Host> hosts = Host.readFile(hostsPath, options.collectKnownZones(savedFile));
             ClusterFile file = ClusterFileEdits.dropNodes(savedFile, findRemovedNodes(admin, savedFile));
             List<NodeEntry> servers = options.createServers(file, hosts);
             if (servers.isEmpty()) {
@@ -129,7 +130,7 @@ public final class NodeCommand extends CommandGroup {
             if (members.isEmpty()) {
                 return reportReply(reply, () -> "No server was added.");
             }
-            saveClusterFile(reply, () -> ClusterFileEdits.addNodes(file, members));
+            saveClusterFile(admin, reply, () -> ClusterFileEdits.addNodes(file, members));
             Table table = new Table("NAME", "HOST", "ZONE");
             members.forEach(server -> table.addRow(server.name(), server.host(), server.zone()));
             return reportReply(

@@ -1,5 +1,6 @@
 package io.shardfence.httpapi;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +18,13 @@ class SelectorFieldsTest {
     @MethodSource("listBackupFields")
     void backupRoutesRefuseANullField(String name) {
         assertThatThrownBy(() -> SelectorFields.requireAllValues(Collections.singletonMap(name, null)))
+                .hasMessageContaining("field '" + name + "' must not be empty or null");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"grace_ms", "volume_snapshots", "release_after_ms"})
+    void adminRoutesRefuseANullWhoseDefaultGuaranteesLess(String name) {
+        assertThatThrownBy(() -> SelectorFields.requireValues(Collections.singletonMap(name, null)))
                 .hasMessageContaining("field '" + name + "' must not be empty or null");
     }
 

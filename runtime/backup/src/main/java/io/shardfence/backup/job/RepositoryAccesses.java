@@ -19,6 +19,9 @@ public final class RepositoryAccesses {
     private static final int MAX_KEY_BYTES = 4096;
     private static final Pattern S3_LOCATION = Pattern.compile("s3://[A-Za-z0-9._-]{3,255}(/[^/]+)*");
 
+    /** The beginnings of relative paths that hardly anyone means. A colon before a digit is that of a time. */
+    private static final Pattern MISTYPED_LOCATION = Pattern.compile("[~$\\h\"']|(?i:s3)//|[^/]*:(?![0-9])");
+
     private RepositoryAccesses() {}
 
     public static Optional<Path> findConfiguredKeyFile() {
@@ -35,6 +38,11 @@ public final class RepositoryAccesses {
     public static RepositoryAccess createAccess(String location, @Nullable Path keyFile) throws IOException {
         RepositoryAccess.Builder access = RepositoryAccess.newBuilder().setKey(readKey(keyFile));
         if (!location.contains("://")) {
+            if (MISTYPED_LOCATION.matcher(location).lookingAt()) {
+                throw new IllegalArgumentException("--repository must be a directory or s3://bucket/prefix, but '" + location
+                        + "' looks like a mistyped URL, a remote path, or an unexpanded ~ or variable; for a directory with that name, write './"
+                        + location + "'");
+            }
             return access.setLocation(
                             Path.of(location).toAbsolutePath().normalize().toString())
                     .build();

@@ -218,7 +218,7 @@ public final class Repository implements AutoCloseable {
         } else if (!computeKeyCheck(access).equals(header.getKeyCheck())) {
             String problem = access.getKey().isEmpty()
                     ? " is encrypted; give its key with --key-file"
-                    : " is encrypted with another key";
+                    : " is encrypted with another key; every byte of a key file counts, also its spaces and line ends";
             throw new IllegalArgumentException(access.getLocation()
                     + (header.getKeyCheck().isEmpty()
                             ? " is not encrypted; omit --key-file, or choose a new repository"

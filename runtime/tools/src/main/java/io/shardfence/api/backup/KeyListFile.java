@@ -56,7 +56,8 @@ public final class KeyListFile {
                 throw new IllegalArgumentException(
                         path + " has a NUL character, as text in UTF-16 does; save it as UTF-8");
             }
-            ByteString key = ByteString.copyFromUtf8(line);
+            // Concatenated files have a byte order mark each.
+            ByteString key = ByteString.copyFromUtf8(line.startsWith("\uFEFF") ? line.substring(1) : line);
             if (key.size() > Limits.MAX_KEY_BYTES) {
                 throw new IllegalArgumentException(path + ", line " + lineNumber + ": the key has " + key.size()
                         + " bytes, but the limit is " + Limits.MAX_KEY_BYTES);
