@@ -121,7 +121,11 @@ groups:
         expr: |
           up{job=~"shardfence.*"} == 0
           and on (job) max by (job) (up) == 1
-          unless on (job, instance) label_replace(max by (job, node) (shardfence_node_alive) == 0, "instance", "$1", "node", "(.*)")
+          unless (
+            # While the coordinators answer, a node that they do not report as alive is down or removed.
+            up and on (job) shardfence_node_alive
+            unless on (job, instance) label_replace(max by (job, node) (shardfence_node_alive) == 1, "instance", "$1", "node", "(.*)")
+          )
         for: 2m
         labels: {severity: warning}
         annotations:

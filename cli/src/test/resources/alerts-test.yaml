@@ -119,6 +119,17 @@ tests:
         exp_samples: [{labels: '{alertname="ShardfenceScrapeFailing"}', value: 1}]
   - interval: 1m
     input_series:
+      - {series: 'up{job="shardfence",instance="alive"}', values: '0x60'}
+      - {series: 'up{job="shardfence",instance="removed"}', values: '0x60'}
+      - {series: 'up{job="shardfence",instance="b"}', values: '1x60'}
+      - {series: 'shardfence_node_alive{job="shardfence",instance="b",node="alive"}', values: '1x60'}
+      - {series: 'shardfence_node_alive{job="shardfence",instance="b",node="b"}', values: '1x60'}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertstate="firing",alertname="ShardfenceScrapeFailing"})
+        eval_time: 40m
+        exp_samples: [{labels: '{instance="alive"}', value: 1}]
+  - interval: 1m
+    input_series:
       - {series: 'shardfence_disk_used_ratio{job="shardfence",instance="a"}', values: '0.9x60'}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})

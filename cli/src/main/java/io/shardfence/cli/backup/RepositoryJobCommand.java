@@ -70,7 +70,7 @@ abstract class RepositoryJobCommand extends CliCommand {
         Optional<JobResult> remoteResult =
                 local || !cluster.isPresent() ? Optional.empty() : runOnServers(repository, jobId, job.build());
         if (remoteResult.isEmpty() && job.hasPrune() && cluster.isPresent()) {
-            new LocalCommandAudit(cluster::loadClusterFile, this::printNotice)
+            new LocalCommandAudit(cluster::loadClusterFile, this::printNotice, null)
                     .recordCommand("prune", repository.getAccess().getLocation(), "");
         }
         Set<String> notices = ConcurrentHashMap.newKeySet();

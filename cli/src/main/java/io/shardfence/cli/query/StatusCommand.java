@@ -1,5 +1,6 @@
 package io.shardfence.cli.query;
 
+import io.shardfence.protocol.Groups;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.cli.job.JobText;
@@ -94,13 +95,32 @@ public final class StatusCommand extends ClusterCommand {
                 + ", and leads only if no other replica can";
     }
 
-    private static String describeHealth(StatusReply status) {
+    /** Returns whether no shard has served yet, as in the first seconds of a new cluster. */
+    private static boolean isForming(StatusReply status) {
+        return status.getUnavailableShardCount() == status.getShardCount()
+                && status.getProblemsList().stream().anyMatch(problem -> problem.getReason().startsWith(Groups.FORMING_REASON))
+                && status.getProblemsList().stream()
+                        .filter(problem -> problem.getSeverity() == Severity.SEVERITY_UNAVAILABLE)
+                        .allMatch(problem -> problem.getReason().startsWith(Groups.FORMING_REASON));
+    }
+
+    /** A new shard has no disk that could be outdated, and its problem names the servers for which it waits. */
+    static List<WaitingGroup> listWaitingGroups(StatusReply status) {
+        boolean isForming = isForming(status);
+        return status.getWaitingGroupsList().stream()
+                .filter(group -> !(isForming && group.getGroup().startsWith("shard ")))
+                .toList();
+    }
+
+    static String describeHealth(StatusReply status) {
         String problems = ProblemText.describeProblems(status.getProblemsList(), status.getProblemCount());
         if (Restores.isUnfinished(status.getRestore())) {
             return "unavailable: a restore is unfinished" + problems;
         }
         if (status.getProblemCount() == 0) {
             return "every replica is usable";
+        } else if (isForming(status)) {
+            return "starting: the shards of a new cluster serve a few seconds after all their servers have started" + problems;
         }
         if (status.getUnavailableShardCount() == 0
                 && status.getProblemsList().stream()
@@ -188,8 +208,9 @@ public final class StatusCommand extends ClusterCommand {
         if (status.getActiveJobsCount() > 0) {
             text.add("").add(JobText.createTable(status.getActiveJobsList()).toString());
         }
-        if (status.getWaitingGroupsCount() > 0) {
-            text.add("").add(WaitingGroups.describeGroups(status.getWaitingGroupsList()));
+        List<WaitingGroup> waitingGroups = listWaitingGroups(status);
+        if (!waitingGroups.isEmpty()) {
+            text.add("").add(WaitingGroups.describeGroups(waitingGroups));
         }
         return text.toString();
     }

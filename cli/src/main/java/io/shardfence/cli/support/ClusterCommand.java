@@ -41,7 +41,7 @@ public abstract class ClusterCommand extends CliCommand {
     /** See {@link LocalCommandAudit}. It does nothing without a cluster file. */
     protected final void recordLocalCommand(String name, String source, String destination, boolean needsCluster) {
         if (cluster.isPresent()) {
-            new LocalCommandAudit(this::getClusterFile, this::printNotice)
+            new LocalCommandAudit(this::getClusterFile, this::printNotice, timeout)
                     .recordCommand(name, source, destination, needsCluster);
         }
     }

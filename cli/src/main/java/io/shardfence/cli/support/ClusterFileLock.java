@@ -1,5 +1,6 @@
 package io.shardfence.cli.support;
 
+import java.util.Objects;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.shardfence.config.DurableFiles;
@@ -25,6 +26,11 @@ public final class ClusterFileLock implements AutoCloseable {
     public static ClusterFileLock acquireLock(Path clusterFile, Duration timeout)
             throws IOException, InterruptedException {
         Path path = Path.of(clusterFile.toRealPath() + ".lock");
+        Path directory = Objects.requireNonNull(path.getParent());
+        if (!Files.isWritable(directory)) {
+            throw new IOException("this command replaces " + clusterFile + ", but may not write to its directory "
+                    + directory + "; run it as the owner of that directory, or on a copy of the file and the credentials");
+        }
         long deadlineNs = System.nanoTime() + timeout.toNanos();
         try {
             DurableFiles.copyOwnerAndMode(clusterFile, Files.createFile(path), Set.of(PosixFilePermission.OWNER_WRITE));

@@ -1,5 +1,8 @@
 package io.shardfence.cli.support;
 
+import org.jspecify.annotations.Nullable;
+import java.util.List;
+import java.util.Collections;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.config.ClusterFile;
@@ -18,8 +21,9 @@ import java.util.function.Supplier;
  * Records the beginning of a command that reads or changes rows without a job. Such a command must also work while the coordinators are
  * down, so a failure is only a warning to {@code notices}.
  */
-public record LocalCommandAudit(Supplier<ClusterFile> fileLoader, Consumer<String> notices) {
-    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+public record LocalCommandAudit(Supplier<ClusterFile> fileLoader, Consumer<String> notices, @Nullable Duration timeoutOption) {
+    private static final Duration MIN_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration MAX_TIMEOUT = Duration.ofSeconds(10);
     private static final int MAX_TEXT_LENGTH = 1_000;
 
     /** For a command that uses only a repository, and so needs no role. */
@@ -37,7 +41,7 @@ public record LocalCommandAudit(Supplier<ClusterFile> fileLoader, Consumer<Strin
                         .setDestination(limitText(destination)))
                 .build();
         Outcome outcome;
-        try (AdminClient admin = AdminClient.connect(fileLoader.get()).withTimeout(TIMEOUT)) {
+        try (AdminClient admin = AdminClient.connect(fileLoader.get()).withTimeout(getTimeout())) {
             outcome = admin.executeCommand(command).getOutcome();
         } catch (ConfigException e) {
             outcome = Outcomes.createRejected(String.valueOf(e.getMessage()));
@@ -47,6 +51,11 @@ public record LocalCommandAudit(Supplier<ClusterFile> fileLoader, Consumer<Strin
         } else if (outcome.getStatus() != OutcomeStatus.OUTCOME_STATUS_OK) {
             notices.accept("warning: the audit log may lack this " + name + ": " + outcome.getReason());
         }
+    }
+
+    /** While the coordinators are down, each such command waits this long before it begins. */
+    Duration getTimeout() {
+        return timeoutOption == null ? MIN_TIMEOUT : Collections.max(List.of(MIN_TIMEOUT, Collections.min(List.of(timeoutOption, MAX_TIMEOUT))));
     }
 
     private static String limitText(String text) {

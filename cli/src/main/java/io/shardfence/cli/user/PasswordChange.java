@@ -1,5 +1,7 @@
 package io.shardfence.cli.user;
 
+import java.util.Objects;
+import java.io.UncheckedIOException;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.config.DurableFiles;
 import io.shardfence.protocol.Users;
@@ -34,7 +36,7 @@ abstract class PasswordChange extends UserChange {
         switch (reply.getOutcome().getStatus()) {
             case OUTCOME_STATUS_OK -> {
                 if (passwordFile != null) {
-                    DurableFiles.replaceSecretFile(passwordFile, password + "\n");
+                    writePasswordFile(passwordFile, password, Objects.requireNonNull(pendingFile));
                 }
                 deletePendingFile(pendingFile);
             }
@@ -64,6 +66,16 @@ abstract class PasswordChange extends UserChange {
         Path pendingFile = target.resolveSibling(target.getFileName() + "." + System.currentTimeMillis() + ".pending");
         DurableFiles.replaceSecretFile(pendingFile, password + "\n");
         return pendingFile;
+    }
+
+    /** The command has taken effect, so a failure must name {@code pendingFile}. */
+    static void writePasswordFile(Path file, String password, Path pendingFile) throws IOException {
+        try {
+            DurableFiles.replaceSecretFile(file, password + "\n");
+        } catch (UncheckedIOException e) {
+            throw new IOException("the new password is valid, and is in " + pendingFile + "; copy it to " + file
+                    + ", which could not be replaced: " + e.getCause(), e);
+        }
     }
 
     private static void deletePendingFile(@Nullable Path pendingFile) throws IOException {

@@ -11,6 +11,9 @@ public final class Groups {
     private static final int GROUPS_PER_REBUILD = 32;
     private static final int MAX_REBUILD_COUNT = 32;
 
+    /** Begins the {@code GroupProblem.reason} of a shard that has not served yet. */
+    public static final String FORMING_REASON = "it is forming";
+
     private Groups() {}
 
     /** Returns whether {@code member} is being rebuilt, and is neither paused nor short of disk space. */

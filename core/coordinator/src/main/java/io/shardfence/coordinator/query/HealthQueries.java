@@ -340,7 +340,8 @@ public record HealthQueries(LeaderContext context, HealthProber prober) {
             List<MemberHealth> members = listTargetVoters(group).stream()
                     .map(node -> createVoter(node, getProcessState(group, node)))
                     .toList();
-            return new GroupCondition(group, members, List.of(), "no leader reports");
+            boolean isForming = group != Groups.COORDINATOR && isForming(group);
+ return new GroupCondition(group, members, List.of(), isForming ? Groups.FORMING_REASON + ", and no leader reports" : "no leader reports");
         }
         int voterCount = 0;
         int responsiveCount = 0;
@@ -354,10 +355,10 @@ public record HealthQueries(LeaderContext context, HealthProber prober) {
         }
         ShardRanges ranges = new ShardRanges(context);
         String outage = null;
-        if (responsiveCount < Groups.getQuorumSize(voterCount)) {
+        if (group != Groups.COORDINATOR && isForming(group)) {
+            outage = Groups.FORMING_REASON;
+        } else if (responsiveCount < Groups.getQuorumSize(voterCount)) {
             outage = "its leader has no quorum";
-        } else if (group != Groups.COORDINATOR && isForming(group)) {
-            outage = "it is forming";
         } else if (group != Groups.COORDINATOR && ranges.contradictsMap(group)) {
             outage =
                     "it has lost moves, as after a start on old disks, so its chunks differ from the coordinators' map";

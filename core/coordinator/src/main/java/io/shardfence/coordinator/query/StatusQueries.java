@@ -215,6 +215,9 @@ public record StatusQueries(
                     .setReplicaCount(replicaCounts.get(node.getId())));
             NodeSummary.Builder summary = reply.getNodesBuilder(reply.getNodesCount() - 1);
             describeDisk(summary, node.getId());
+            if (context.liveness().isAlive(node.getId())) {
+                summary.setTopologyVersion(context.liveness().getRecentHeartbeat(node.getId()).getTopologyVersion());
+            }
             if (topology.getLostNodesList().contains(node.getId())) {
                 summary.setLost(true);
             }

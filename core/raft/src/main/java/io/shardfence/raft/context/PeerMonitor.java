@@ -1,5 +1,7 @@
 package io.shardfence.raft.context;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import io.shardfence.protocol.wire.RaftBatch;
 import io.shardfence.protocol.wire.RaftHeartbeat;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -11,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides which processes are alive, from one stream of heartbeats for each pair that shares a group. */
 public final class PeerMonitor {
+    private static final Logger LOG = LoggerFactory.getLogger(PeerMonitor.class);
+
     private static final long HEARTBEAT_REQUEST_LIFETIME_MS = 5_000;
 
     /** Until this uptime a process may still replay its log and compile its code, and so would lead slowly. */
@@ -36,6 +40,7 @@ public final class PeerMonitor {
     private List<Integer> suspectedPeers = List.of();
     private boolean membersChanged;
     private boolean ownDiskNearlyFull;
+    private boolean ownDiskHung;
 
     PeerMonitor(HostContext host) {
         this.host = host;
@@ -161,11 +166,23 @@ public final class PeerMonitor {
         }
     }
 
+    private void logDiskHang() {
+        if (ownDiskHung != host.isDiskOrFlushHung()) {
+            ownDiskHung = !ownDiskHung;
+            if (ownDiskHung) {
+                LOG.warn("the disk hangs: a sync, read or flush of the data directory has not ended");
+            } else {
+                LOG.info("the disk no longer hangs");
+            }
+        }
+    }
+
     public void onTick(boolean heartbeatDue) {
         if (membersChanged) {
             updateMembers();
         }
         host.reads.onTick();
+        logDiskHang();
         host.slowness.onTick();
         if (ownDiskNearlyFull != host.stateStore.isDiskNearlyFull()) {
             ownDiskNearlyFull = !ownDiskNearlyFull;

@@ -1,5 +1,8 @@
 package io.shardfence.server.http;
 
+import java.util.concurrent.TimeUnit;
+import io.shardfence.protocol.wire.ShardsQuery;
+import io.shardfence.protocol.wire.NodeInfo;
 import com.google.protobuf.Message;
 import io.shardfence.httpapi.AdminRoute;
 import io.shardfence.httpapi.AdminRoutes;
@@ -26,7 +29,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 
 /** Serves the {@link AdminRoutes} by sending each request to the coordinators. */
-record AdminHandlers(ClusterClient client, Supplier<List<WaitingGroup>> waitingGroups, QueryGates gates) {
+record AdminHandlers(ClusterClient client, Supplier<List<WaitingGroup>> waitingGroups, QueryGates gates, Supplier<List<NodeInfo>> knownNodes, Executor logicExecutor) {
     List<Route> createRoutes() {
         return AdminRoutes.ALL.stream()
                 .map(AdminRoutes::findVariants)
@@ -57,6 +60,8 @@ record AdminHandlers(ClusterClient client, Supplier<List<WaitingGroup>> waitingG
                     "this cluster has no credentials_directory, so it accepts everyone and has no users; create it with `shardfence init`");
         } else if (Users.lacksPassword(request.getCommand())) {
             return sendWithNewPassword(request, timeoutMs);
+        } else if (request.getCommand().hasRemoveUser()) {
+            return sendUserRemoval(request, timeoutMs);
         } else if (variants.get(0).changesState()) {
             return sendRequest(request, timeoutMs, Runnable::run);
         }
@@ -68,6 +73,38 @@ record AdminHandlers(ClusterClient client, Supplier<List<WaitingGroup>> waitingG
         CompletableFuture<AdminReply> reply = new CompletableFuture<>();
         client.sendAdminRequest(request, timeoutMs, reply::complete);
         return reply.thenCompose(result -> encodeReply(request, result, encoder));
+    }
+
+    private CompletableFuture<Response> sendUserRemoval(AdminRequest request, int timeoutMs) {
+        long deadlineNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
+        CompletableFuture<AdminReply> reply = new CompletableFuture<>();
+        client.sendAdminRequest(request, timeoutMs, reply::complete);
+        return reply.thenCompose(result -> addUnconfirmedNodes(result, TimeUnit.NANOSECONDS.toMillis(deadlineNs - System.nanoTime())))
+                .thenCompose(result -> encodeReply(request, result, Runnable::run));
+    }
+
+    private CompletableFuture<AdminReply> addUnconfirmedNodes(AdminReply result, long remainingMs) {
+        if (!result.getCommand().getOutcome().hasTopologyVersion()) {
+            return CompletableFuture.completedFuture(result);
+        }
+        // A poll takes one interval, and its query at most another.
+        long pollCount = Math.min(UnconfirmedNodes.MAX_POLL_COUNT, remainingMs / (2 * UnconfirmedNodes.POLL_INTERVAL_MS));
+        return UnconfirmedNodes.findNames(
+                        result.getCommand().getOutcome().getTopologyVersion(),
+                        knownNodes.get().stream().map(NodeInfo::getName).toList(),
+                        (int) pollCount,
+                        this::pollShards)
+                .thenApply(names -> result.toBuilder()
+                        .setCommand(result.getCommand().toBuilder().addAllUnconfirmedNodes(names))
+                        .build());
+    }
+
+    private CompletableFuture<AdminReply> pollShards() {
+        AdminRequest query = AdminRequest.newBuilder().setShards(ShardsQuery.getDefaultInstance()).build();
+        CompletableFuture<AdminReply> reply = new CompletableFuture<>();
+        CompletableFuture.delayedExecutor(UnconfirmedNodes.POLL_INTERVAL_MS, TimeUnit.MILLISECONDS, logicExecutor)
+                .execute(() -> client.sendAdminRequest(query, UnconfirmedNodes.POLL_INTERVAL_MS, reply::complete));
+        return reply;
     }
 
     private static AdminRequest stampCommand(AdminRequest request, HttpCaller caller) {
