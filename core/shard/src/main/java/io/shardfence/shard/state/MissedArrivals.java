@@ -7,8 +7,8 @@ import io.shardfence.protocol.wire.CopyState;
 import io.shardfence.protocol.wire.Directive;
 import io.shardfence.protocol.wire.MovePhase;
 import java.util.BitSet;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,14 +21,14 @@ import java.util.Set;
 final class MissedArrivals {
     private final ChunkSpace space;
     private final List<ChunkTransfer> arrivals;
-    private final Set<Long> committedCopyIds = new HashSet<>();
+    private final Set<Long> committedCopyIds = new LinkedHashSet<>();
     private final BitSet outdatedChunks;
 
     /** {@code state} must precede the correction in {@code directive}. */
     MissedArrivals(ShardState state, Directive directive) {
         space = new ChunkSpace(directive.getChunkCount());
         arrivals = directive.getOwnershipCorrection().getArrivalsList();
-        Map<Long, Long> mapVersionsByMoveId = new HashMap<>();
+        Map<Long, Long> mapVersionsByMoveId = new LinkedHashMap<>();
         arrivals.forEach(arrival -> mapVersionsByMoveId.put(arrival.getMoveId(), arrival.getMapVersion()));
         directive.getCopiesList().stream()
                 .filter(listed -> listed.getPhase() == MovePhase.MOVE_PHASE_COMMITTED)
