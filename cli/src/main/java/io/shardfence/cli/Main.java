@@ -83,7 +83,9 @@ public final class Main {
     private static void requireExpandedPaths(CommandLine.ParseResult parsed) {
         for (CommandLine.ParseResult level = parsed; level != null; level = level.subcommand()) {
             for (CommandLine.Model.ArgSpec argument : level.matchedArgs()) {
-                if (argument.type() == Path.class && argument.<Object>getValue() instanceof Path path && path.startsWith("~")) {
+                if (argument.type() == Path.class
+                        && argument.<Object>getValue() instanceof Path path
+                        && path.startsWith("~")) {
                     throw new CommandLine.ParameterException(
                             level.commandSpec().commandLine(),
                             "the shell has not expanded the ~ in '" + path + "'; write $HOME instead");

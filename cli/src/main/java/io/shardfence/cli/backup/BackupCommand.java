@@ -79,7 +79,8 @@ public final class BackupCommand extends ChangeCommand {
         } else if (output != null && output.toString().isEmpty()) {
             throw new IllegalArgumentException("--output must not be empty");
         } else if (output != null && repositoryOptions.hasKey()) {
-            throw new IllegalArgumentException("--output does not encrypt; use --repository, or omit --key-file and unset SHARDFENCE_KEY_FILE");
+            throw new IllegalArgumentException(
+                    "--output does not encrypt; use --repository, or omit --key-file and unset SHARDFENCE_KEY_FILE");
         } else if (output != null && (destination.newRepository || findId() != null)) {
             throw new IllegalArgumentException("--new-repository and --id need --repository");
         }

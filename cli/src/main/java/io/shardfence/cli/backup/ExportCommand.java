@@ -1,6 +1,5 @@
 package io.shardfence.cli.backup;
 
-import java.util.Optional;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.backup.ChangeCounter;
 import io.shardfence.api.backup.ClusterExport;
@@ -20,6 +19,7 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -111,7 +111,8 @@ public final class ExportCommand extends ClusterCommand {
     private int writeRows(RowOutput.ChangeSource selectedRows, @Nullable BackupManifest manifest)
             throws IOException, InterruptedException {
         Optional<ListedKeys> listedKeys = selectionOptions.findListedKeys();
-        RowOutput.ChangeSource source = listedKeys.map(keys -> keys.limitSource(selectedRows)).orElse(selectedRows);
+        RowOutput.ChangeSource source =
+                listedKeys.map(keys -> keys.limitSource(selectedRows)).orElse(selectedRows);
         ChangeCounter counter =
                 rowWriter != null ? RowOutput.printRows(source, rowWriter) : RowOutput.replaceFile(source, output);
         Map<String, Object> tree = BackupReports.addCounts(BackupReports.createOkTree(), counter.getRows());
@@ -129,8 +130,8 @@ public final class ExportCommand extends ClusterCommand {
             tree.put("delete_count", counter.getDeleteCount());
             text.append(", ").append(Text.formatCount(counter.getDeleteCount(), "delete"));
         } else if (listedKeys.isPresent()) {
-            long missingCount = listedKeys.orElseThrow().getKeyCount()
-                    - counter.getRows().getRowCount();
+            long missingCount =
+                    listedKeys.orElseThrow().getKeyCount() - counter.getRows().getRowCount();
             tree.put("missing_count", missingCount);
             text.append(", ").append(Text.formatCount(missingCount, "key")).append(" without a row");
         }

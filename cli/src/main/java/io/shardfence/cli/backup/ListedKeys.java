@@ -1,8 +1,8 @@
 package io.shardfence.cli.backup;
 
 import com.google.protobuf.ByteString;
-import io.shardfence.api.backup.RowSelection;
 import io.shardfence.api.backup.ChangeConsumer;
+import io.shardfence.api.backup.RowSelection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,7 +28,8 @@ final class ListedKeys {
         for (ByteString key : keys) {
             String text = PADDING.matcher(key.toStringUtf8()).replaceAll("");
             Matcher quoted = QUOTED.matcher(text);
-            ByteString trimmed = ByteString.copyFromUtf8(quoted.matches() ? quoted.group(1).replace("\"\"", "\"") : text);
+            ByteString trimmed =
+                    ByteString.copyFromUtf8(quoted.matches() ? quoted.group(1).replace("\"\"", "\"") : text);
             if (!trimmed.isEmpty() && !keys.contains(trimmed)) {
                 trimmedKeysByKey.put(key, trimmed);
             }
@@ -40,7 +41,8 @@ final class ListedKeys {
     }
 
     RowSelection createSelection() {
-        return RowSelection.selectKeys(Stream.concat(keys.stream(), trimmedKeysByKey.values().stream()).toList());
+        return RowSelection.selectKeys(
+                Stream.concat(keys.stream(), trimmedKeysByKey.values().stream()).toList());
     }
 
     /** Limits {@code source}, which reads {@link #createSelection}, to the listed keys. The result throws if one is mistyped. */
@@ -64,9 +66,10 @@ final class ListedKeys {
             });
             trimmedKeysByKey.forEach((key, trimmed) -> {
                 if (foundKeys.contains(trimmed) && !foundKeys.contains(key)) {
-                    throw new IllegalArgumentException("--keys-file lists <" + key.toStringUtf8()
-                            + ">, which selects nothing, although <" + trimmed.toStringUtf8()
-                            + "> would; remove the quotes, separators or spaces around the keys, or export that key with --key");
+                    throw new IllegalArgumentException(
+                            "--keys-file lists <" + key.toStringUtf8()
+                                    + ">, which selects nothing, although <" + trimmed.toStringUtf8()
+                                    + "> would; remove the quotes, separators or spaces around the keys, or export that key with --key");
                 }
             });
         };

@@ -1,6 +1,5 @@
 package io.shardfence.cli.backup;
 
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
@@ -21,6 +20,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Objects;
+import java.util.Set;
 import org.apache.commons.io.function.Uncheck;
 
 /** Writes the rows of an export as JSON Lines. */

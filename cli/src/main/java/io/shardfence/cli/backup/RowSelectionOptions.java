@@ -1,6 +1,5 @@
 package io.shardfence.cli.backup;
 
-import java.util.Optional;
 import com.google.protobuf.ByteString;
 import io.shardfence.api.backup.KeyListFile;
 import io.shardfence.api.backup.RowSelection;
@@ -10,6 +9,7 @@ import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -60,7 +60,7 @@ final class RowSelectionOptions {
             return RowSelection.selectKeys(List.of(decodeKey(base64Key)));
         } else if (keysFile != null) {
             listedKeys = new ListedKeys(KeyListFile.readKeys(keysFile));
- return listedKeys.createSelection();
+            return listedKeys.createSelection();
         } else if (prefix != null) {
             if (prefix.isEmpty()) {
                 // An unset shell variable would otherwise select every row.

@@ -1,7 +1,5 @@
 package io.shardfence.cli.init;
 
-import java.util.function.BiPredicate;
-import java.util.Set;
 import io.shardfence.coordinator.state.FailureDomain;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,7 +8,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.regex.Pattern;
 
 /** A machine, and its zone or the empty string. */
@@ -62,7 +62,8 @@ public record Host(String name, String zone) {
             throw new IllegalArgumentException("a host must be HOST or HOST@ZONE, but is '" + text + "'");
         }
         if (text.contains("@") && LOGIN_NAME.matcher(fields[0]).matches()) {
-            throw new IllegalArgumentException("'" + text + "' looks like USER@HOST, but must be HOST or HOST@ZONE; omit the user");
+            throw new IllegalArgumentException(
+                    "'" + text + "' looks like USER@HOST, but must be HOST or HOST@ZONE; omit the user");
         }
         return new Host(fields[0], fields.length == 2 ? fields[1] : "");
     }
@@ -104,9 +105,10 @@ public record Host(String name, String zone) {
         }
         for (Host host : hasZoneTitle ? List.<Host>of() : hosts) {
             if (!host.zone().isEmpty() && hasDoubtfulZone.test(host, hosts)) {
-                throw new IllegalArgumentException(path + ": '" + host.name() + " " + host.zone()
-                        + "' would put host " + host.name() + " into zone " + host.zone() + ", but " + reason
-                        + "that may be a mistake; put one 'HOST [ZONE]' on each line, or confirm the zones with the header 'host zone'");
+                throw new IllegalArgumentException(
+                        path + ": '" + host.name() + " " + host.zone()
+                                + "' would put host " + host.name() + " into zone " + host.zone() + ", but " + reason
+                                + "that may be a mistake; put one 'HOST [ZONE]' on each line, or confirm the zones with the header 'host zone'");
             }
         }
         return hosts;
@@ -121,8 +123,13 @@ public record Host(String name, String zone) {
                 && name.replaceAll("[0-9]+", "0").equalsIgnoreCase(zone.replaceAll("[0-9]+", "0"));
         boolean mayBeAlias = IP_ADDRESS.matcher(name).matches()
                 && zone.matches(".*(\\..*|[0-9])")
-                && hosts.stream().noneMatch(other -> other.zone().equals(zone) && !other.name().equals(name));
-        return isNumberedLikeHost || mayBeAlias || IP_ADDRESS.matcher(zone).matches() || ZONE_NAME.matcher(name).matches();
+                && hosts.stream()
+                        .noneMatch(other ->
+                                other.zone().equals(zone) && !other.name().equals(name));
+        return isNumberedLikeHost
+                || mayBeAlias
+                || IP_ADDRESS.matcher(zone).matches()
+                || ZONE_NAME.matcher(name).matches();
     }
 
     /** Removes a comment, and the quotes and final separators that a spreadsheet adds. */

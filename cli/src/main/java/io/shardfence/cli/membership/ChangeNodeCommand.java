@@ -1,8 +1,7 @@
 package io.shardfence.cli.membership;
 
-import io.shardfence.cli.query.ClusterNodes;
-import java.time.Duration;
 import io.shardfence.api.admin.AdminClient;
+import io.shardfence.cli.query.ClusterNodes;
 import io.shardfence.cli.support.ChangeCommand;
 import io.shardfence.cli.support.ClusterFileLock;
 import io.shardfence.cli.support.ExitCodes;
@@ -15,6 +14,7 @@ import io.shardfence.protocol.wire.CommandReply;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeSummary;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.function.Supplier;
@@ -126,7 +126,11 @@ abstract class ChangeNodeCommand extends ChangeCommand {
     }
 
     private void updateClusterFile(
-            AdminClient admin, CommandReply reply, @Nullable NodeEntry added, String removedName, List<String> removedNames)
+            AdminClient admin,
+            CommandReply reply,
+            @Nullable NodeEntry added,
+            String removedName,
+            List<String> removedNames)
             throws IOException {
         saveClusterFile(admin, reply, () -> {
             ClusterFile file =
@@ -151,7 +155,8 @@ abstract class ChangeNodeCommand extends ChangeCommand {
             throw new IOException(e.getMessage(), e);
         }
         if (reply.getOutcome().getNodeId() != 0) {
-            ClusterFileEdits.describeMissingNodes(file, ClusterNodes.listNodes(admin.withTimeout(TOPOLOGY_TIMEOUT), file))
+            ClusterFileEdits.describeMissingNodes(
+                            file, ClusterNodes.listNodes(admin.withTimeout(TOPOLOGY_TIMEOUT), file))
                     .ifPresent(this::printNotice);
         }
     }

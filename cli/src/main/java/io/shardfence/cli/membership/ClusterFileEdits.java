@@ -1,10 +1,10 @@
 package io.shardfence.cli.membership;
 
-import java.util.Optional;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.NodeEntry;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,8 +56,9 @@ final class ClusterFileEdits {
                 .toList();
         return names.isEmpty()
                 ? Optional.empty()
-                : Optional.of("warning: " + file.path() + " lacks " + String.join(", ", names)
-                        + ", which the cluster still lists; unless they are leaving, copy their entries from a newer file before you distribute this one");
+                : Optional.of(
+                        "warning: " + file.path() + " lacks " + String.join(", ", names)
+                                + ", which the cluster still lists; unless they are leaving, copy their entries from a newer file before you distribute this one");
     }
 
     /** Gives {@code nodes} consecutive ids from {@code firstId}. */

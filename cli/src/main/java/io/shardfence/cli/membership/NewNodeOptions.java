@@ -1,8 +1,5 @@
 package io.shardfence.cli.membership;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import java.util.Set;
 import io.shardfence.cli.init.Host;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.NodeEntry;
@@ -12,8 +9,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -81,7 +81,8 @@ final class NewNodeOptions {
 
     /** Returns the zones of {@code file} and that of {@code --zone}. */
     Set<String> collectKnownZones(ClusterFile file) {
-        return Stream.concat(file.nodes().stream().map(NodeEntry::zone), Stream.ofNullable(zone)).collect(Collectors.toSet());
+        return Stream.concat(file.nodes().stream().map(NodeEntry::zone), Stream.ofNullable(zone))
+                .collect(Collectors.toSet());
     }
 
     /** Returns a server for each of {@code hosts} on which {@code file} has none, with the next free names. */

@@ -1,6 +1,5 @@
 package io.shardfence.cli.query;
 
-import io.shardfence.protocol.Groups;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.cli.job.JobText;
@@ -13,6 +12,7 @@ import io.shardfence.cli.support.ShardLists;
 import io.shardfence.cli.support.Sizes;
 import io.shardfence.cli.support.Text;
 import io.shardfence.config.NodeEntry;
+import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.RecoveryAdvice;
 import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.wire.BackupScheduleState;
@@ -98,7 +98,8 @@ public final class StatusCommand extends ClusterCommand {
     /** Returns whether no shard has served yet, as in the first seconds of a new cluster. */
     private static boolean isForming(StatusReply status) {
         return status.getUnavailableShardCount() == status.getShardCount()
-                && status.getProblemsList().stream().anyMatch(problem -> problem.getReason().startsWith(Groups.FORMING_REASON))
+                && status.getProblemsList().stream()
+                        .anyMatch(problem -> problem.getReason().startsWith(Groups.FORMING_REASON))
                 && status.getProblemsList().stream()
                         .filter(problem -> problem.getSeverity() == Severity.SEVERITY_UNAVAILABLE)
                         .allMatch(problem -> problem.getReason().startsWith(Groups.FORMING_REASON));
@@ -120,7 +121,8 @@ public final class StatusCommand extends ClusterCommand {
         if (status.getProblemCount() == 0) {
             return "every replica is usable";
         } else if (isForming(status)) {
-            return "starting: the shards of a new cluster serve a few seconds after all their servers have started" + problems;
+            return "starting: the shards of a new cluster serve a few seconds after all their servers have started"
+                    + problems;
         }
         if (status.getUnavailableShardCount() == 0
                 && status.getProblemsList().stream()

@@ -1,6 +1,5 @@
 package io.shardfence.cli.support;
 
-import java.util.Objects;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.shardfence.config.DurableFiles;
@@ -11,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Set;
 
 /** Serializes the processes that edit one cluster file. An edit replaces the file, so the lock is on another beside it. */
@@ -28,8 +28,9 @@ public final class ClusterFileLock implements AutoCloseable {
         Path path = Path.of(clusterFile.toRealPath() + ".lock");
         Path directory = Objects.requireNonNull(path.getParent());
         if (!Files.isWritable(directory)) {
-            throw new IOException("this command replaces " + clusterFile + ", but may not write to its directory "
-                    + directory + "; run it as the owner of that directory, or on a copy of the file and the credentials");
+            throw new IOException(
+                    "this command replaces " + clusterFile + ", but may not write to its directory " + directory
+                            + "; run it as the owner of that directory, or on a copy of the file and the credentials");
         }
         long deadlineNs = System.nanoTime() + timeout.toNanos();
         try {

@@ -1,8 +1,5 @@
 package io.shardfence.cli.support;
 
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import java.util.Collections;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.config.ClusterFile;
@@ -14,14 +11,20 @@ import io.shardfence.protocol.wire.LocalCommandRecord;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Records the beginning of a command that reads or changes rows without a job. Such a command must also work while the coordinators are
  * down, so a failure is only a warning to {@code notices}.
  */
-public record LocalCommandAudit(Supplier<ClusterFile> fileLoader, Consumer<String> notices, @Nullable Duration timeoutOption) {
+public record LocalCommandAudit(
+        Supplier<ClusterFile> fileLoader,
+        Consumer<String> notices,
+        @Nullable Duration timeoutOption) {
     private static final Duration MIN_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration MAX_TIMEOUT = Duration.ofSeconds(10);
     private static final int MAX_TEXT_LENGTH = 1_000;
@@ -55,7 +58,9 @@ public record LocalCommandAudit(Supplier<ClusterFile> fileLoader, Consumer<Strin
 
     /** While the coordinators are down, each such command waits this long before it begins. */
     Duration getTimeout() {
-        return timeoutOption == null ? MIN_TIMEOUT : Collections.max(List.of(MIN_TIMEOUT, Collections.min(List.of(timeoutOption, MAX_TIMEOUT))));
+        return timeoutOption == null
+                ? MIN_TIMEOUT
+                : Collections.max(List.of(MIN_TIMEOUT, Collections.min(List.of(timeoutOption, MAX_TIMEOUT))));
     }
 
     private static String limitText(String text) {

@@ -1,16 +1,16 @@
 package io.shardfence.cli.user;
 
-import java.util.Objects;
-import java.io.UncheckedIOException;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.config.DurableFiles;
 import io.shardfence.protocol.Users;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CommandReply;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -73,8 +73,10 @@ abstract class PasswordChange extends UserChange {
         try {
             DurableFiles.replaceSecretFile(file, password + "\n");
         } catch (UncheckedIOException e) {
-            throw new IOException("the new password is valid, and is in " + pendingFile + "; copy it to " + file
-                    + ", which could not be replaced: " + e.getCause(), e);
+            throw new IOException(
+                    "the new password is valid, and is in " + pendingFile + "; copy it to " + file
+                            + ", which could not be replaced: " + e.getCause(),
+                    e);
         }
     }
 

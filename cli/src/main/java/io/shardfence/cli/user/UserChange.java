@@ -53,7 +53,10 @@ abstract class UserChange extends ChangeCommand {
                         "warning: these nodes have not confirmed the change, and keep the earlier users until they reach the coordinators: "
                                 + String.join(", ", behindNames));
             }
-            return reply.toBuilder().clearUnconfirmedNodes().addAllUnconfirmedNodes(behindNames).build();
+            return reply.toBuilder()
+                    .clearUnconfirmedNodes()
+                    .addAllUnconfirmedNodes(behindNames)
+                    .build();
         }
         return reply;
     }

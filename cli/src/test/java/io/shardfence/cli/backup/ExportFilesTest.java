@@ -42,7 +42,8 @@ class ExportFilesTest {
         ListedKeys keys = new ListedKeys(List.of(ByteString.copyFromUtf8("b ")));
 
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> RowOutput.replaceFile(keys.limitSource(consumer -> consumer.acceptDelete(ByteString.copyFromUtf8("b"))), output))
+                .isThrownBy(() -> RowOutput.replaceFile(
+                        keys.limitSource(consumer -> consumer.acceptDelete(ByteString.copyFromUtf8("b"))), output))
                 .withMessageContaining("<b >");
     }
 
@@ -66,14 +67,17 @@ class ExportFilesTest {
 
         exportKeys("a", List.of("a"));
 
-        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(output))).isEqualTo("rw-r--r--");
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(output)))
+                .isEqualTo("rw-r--r--");
     }
 
     @Test
     void danglingSymbolicLinkIsNotReplaced() throws IOException {
         Files.createSymbolicLink(output, directory.resolve("unmounted/rows.jsonl"));
 
-        assertThatIllegalArgumentException().isThrownBy(() -> exportKeys("a", List.of("a"))).withMessageContaining("which does not exist");
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> exportKeys("a", List.of("a")))
+                .withMessageContaining("which does not exist");
         assertThat(output).isSymbolicLink();
     }
 

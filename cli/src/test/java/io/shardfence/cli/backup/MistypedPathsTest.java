@@ -12,9 +12,21 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class MistypedPathsTest {
     @ParameterizedTest
-    @ValueSource(strings = {"s3:/bucket/x", "s3:bucket", "s3//bucket/x", "host:/b", "root@host:b", "~/b", "$HOME/b", " /mnt/b"})
+    @ValueSource(
+            strings = {
+                "s3:/bucket/x",
+                "s3:bucket",
+                "s3//bucket/x",
+                "host:/b",
+                "root@host:b",
+                "~/b",
+                "$HOME/b",
+                " /mnt/b"
+            })
     void mistypedRepositoryIsNoDirectory(String location) {
-        assertThat(Cli.runCommand("backup", "list", "--repository", location).expectExitCode(2).err())
+        assertThat(Cli.runCommand("backup", "list", "--repository", location)
+                        .expectExitCode(2)
+                        .err())
                 .contains("'" + location + "' looks like");
     }
 
@@ -27,7 +39,13 @@ class MistypedPathsTest {
 
     @Test
     void unexpandedTildeIsRefusedInEveryPathOption() {
-        assertThat(Cli.runCommand("export", "--output=~/rows.jsonl").expectExitCode(2).err()).contains("has not expanded the ~ in '~/rows.jsonl'");
-        assertThat(Cli.runCommand("node", "add", "--hosts-file=~/hosts").expectExitCode(2).err()).contains("has not expanded the ~");
+        assertThat(Cli.runCommand("export", "--output=~/rows.jsonl")
+                        .expectExitCode(2)
+                        .err())
+                .contains("has not expanded the ~ in '~/rows.jsonl'");
+        assertThat(Cli.runCommand("node", "add", "--hosts-file=~/hosts")
+                        .expectExitCode(2)
+                        .err())
+                .contains("has not expanded the ~");
     }
 }

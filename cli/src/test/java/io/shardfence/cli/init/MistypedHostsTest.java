@@ -23,8 +23,12 @@ class MistypedHostsTest {
     void secondFieldThatMayBeNoZoneNeedsAHeader(String line) throws IOException {
         Path file = writeFile("db6 zone-a\n" + line);
 
-        assertThatIllegalArgumentException().isThrownBy(() -> Host.readFile(file)).withMessageContainingAll(line, "'host zone'");
-        assertThatIllegalArgumentException().isThrownBy(() -> Host.readFile(file, KNOWN_ZONES)).withMessageContainingAll(line, "no such zone");
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> Host.readFile(file))
+                .withMessageContainingAll(line, "'host zone'");
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> Host.readFile(file, KNOWN_ZONES))
+                .withMessageContainingAll(line, "no such zone");
         assertThat(Host.readFile(writeFile("host zone\n" + line))).hasSize(1);
     }
 
@@ -42,8 +46,10 @@ class MistypedHostsTest {
 
     @Test
     void addedHostsNeedAHeaderOnlyForANewZone() throws IOException {
-        assertThat(Host.readFile(writeFile("db7 zone-b\ndb8"), KNOWN_ZONES)).containsExactly(new Host("db7", "zone-b"), new Host("db8", ""));
-        assertThat(Host.readFile(writeFile("host zone\ndb7 zone-c"), KNOWN_ZONES)).containsExactly(new Host("db7", "zone-c"));
+        assertThat(Host.readFile(writeFile("db7 zone-b\ndb8"), KNOWN_ZONES))
+                .containsExactly(new Host("db7", "zone-b"), new Host("db8", ""));
+        assertThat(Host.readFile(writeFile("host zone\ndb7 zone-c"), KNOWN_ZONES))
+                .containsExactly(new Host("db7", "zone-c"));
         Path file = writeFile("host\ndb7 zone-c");
         assertThatIllegalArgumentException().isThrownBy(() -> Host.readFile(file, KNOWN_ZONES));
     }
@@ -52,7 +58,9 @@ class MistypedHostsTest {
     void sshTargetIsRefused() throws IOException {
         Path file = writeFile("root@db7");
 
-        assertThatIllegalArgumentException().isThrownBy(() -> Host.readFile(file)).withMessageContaining("line 1: 'root@db7' looks like USER@HOST");
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> Host.readFile(file))
+                .withMessageContaining("line 1: 'root@db7' looks like USER@HOST");
     }
 
     private Path writeFile(String text) throws IOException {

@@ -14,8 +14,11 @@ class OutdatedClusterFileTest {
     void memberThatTheFileLacksIsNamed(@TempDir Path directory) {
         ClusterFile newerFile = createFile(directory, 2);
 
-        assertThat(ClusterFileEdits.describeMissingNodes(createFile(directory, 1), newerFile.nodes()).orElseThrow()).contains("lacks server-2,");
-        assertThat(ClusterFileEdits.describeMissingNodes(newerFile, newerFile.nodes())).isEmpty();
+        assertThat(ClusterFileEdits.describeMissingNodes(createFile(directory, 1), newerFile.nodes())
+                        .orElseThrow())
+                .contains("lacks server-2,");
+        assertThat(ClusterFileEdits.describeMissingNodes(newerFile, newerFile.nodes()))
+                .isEmpty();
     }
 
     private static ClusterFile createFile(Path directory, int serverCount) {

@@ -60,7 +60,8 @@ final class FakePageServer implements AutoCloseable {
     /** From now on answers {@code resource} with status 403. */
     void refuseRequests(String resource, Message error) {
         server.removeContext("/v1/" + resource);
-        server.createContext("/v1/" + resource, exchange -> sendBody(exchange, 403, "application/json", Json.formatBytes(error)));
+        server.createContext(
+                "/v1/" + resource, exchange -> sendBody(exchange, 403, "application/json", Json.formatBytes(error)));
     }
 
     @Override
@@ -85,7 +86,8 @@ final class FakePageServer implements AutoCloseable {
         sendBody(exchange, 200, contentType, body);
     }
 
-    private static void sendBody(HttpExchange exchange, int status, String contentType, byte[] body) throws IOException {
+    private static void sendBody(HttpExchange exchange, int status, String contentType, byte[] body)
+            throws IOException {
         try (exchange) {
             exchange.getResponseHeaders().set("Content-Type", contentType);
             exchange.sendResponseHeaders(status, body.length);

@@ -1,10 +1,10 @@
 package io.shardfence.cli.monitoring;
 
-import io.shardfence.protocol.Outcomes;
-import io.shardfence.protocol.wire.ErrorReply;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.cli.fixture.Browser;
+import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.wire.ErrorReply;
 import io.shardfence.protocol.wire.JobState;
 import io.shardfence.protocol.wire.LatencySource;
 import io.shardfence.protocol.wire.LatencySummary;
@@ -125,21 +125,31 @@ class WebPageDetailsTest {
 
         Document page = openPage();
 
-        assertThat(page.select("#backups tbody tr").eachText().get(0)).startsWith("Paused (upload)").endsWith("1 of 9 items 1.0 MiB");
+        assertThat(page.select("#backups tbody tr").eachText().get(0))
+                .startsWith("Paused (upload)")
+                .endsWith("1 of 9 items 1.0 MiB");
         assertThat(page.select("#completion").text()).contains("Job tuesday: upload.");
     }
 
     @Test
     void offersTheLoginToAUserWhoseRoleMayNotSeeThePage() throws Exception {
         String url = server.serveReplies(status.build(), shards.build());
-        server.refuseRequests("status", ErrorReply.newBuilder().setOutcome(Outcomes.createRejected("the role may not read")).build());
+        server.refuseRequests(
+                "status",
+                ErrorReply.newBuilder()
+                        .setOutcome(Outcomes.createRejected("the role may not read"))
+                        .build());
         browser.openPage(url);
 
         browser.waitForElement("#error:contains(the role may not read)");
 
-        browser.evaluateScript("document.getElementById('token').value = 'password'; document.getElementById('login').dispatchEvent(new Event('submit')); ''");
+        browser.evaluateScript(
+                "document.getElementById('token').value = 'password'; document.getElementById('login').dispatchEvent(new Event('submit')); ''");
 
-        assertThat(browser.waitForElement("#login:not([hidden])").select("#error").text()).contains("the role may not read");
+        assertThat(browser.waitForElement("#login:not([hidden])")
+                        .select("#error")
+                        .text())
+                .contains("the role may not read");
     }
 
     @Test

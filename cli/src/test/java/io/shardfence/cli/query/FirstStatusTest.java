@@ -25,9 +25,18 @@ class FirstStatusTest {
     }
 
     private static StatusReply createStatus(String secondReason) {
-        StatusReply.Builder status = StatusReply.newBuilder().setShardCount(2).setUnavailableShardCount(2).setProblemCount(2);
-        status.addProblemsBuilder().setGroup("shard 0").setSeverity(Severity.SEVERITY_UNAVAILABLE).setReason(Groups.FORMING_REASON);
-        status.addProblemsBuilder().setGroup("shard 1").setSeverity(Severity.SEVERITY_UNAVAILABLE).setReason(secondReason);
+        StatusReply.Builder status = StatusReply.newBuilder()
+                .setShardCount(2)
+                .setUnavailableShardCount(2)
+                .setProblemCount(2);
+        status.addProblemsBuilder()
+                .setGroup("shard 0")
+                .setSeverity(Severity.SEVERITY_UNAVAILABLE)
+                .setReason(Groups.FORMING_REASON);
+        status.addProblemsBuilder()
+                .setGroup("shard 1")
+                .setSeverity(Severity.SEVERITY_UNAVAILABLE)
+                .setReason(secondReason);
         status.addWaitingGroupsBuilder().setGroup("shard 1").setNode("server-1");
         return status.build();
     }

@@ -97,8 +97,9 @@ public final class DurableFiles {
     public static Path resolveReplaceableFile(Path path) throws IOException {
         if (!Files.exists(path)) {
             if (Files.isSymbolicLink(path)) {
-                throw new IllegalArgumentException("output " + path + " is a symbolic link to " + Files.readSymbolicLink(path)
-                        + ", which does not exist; create that file, or remove the link");
+                throw new IllegalArgumentException(
+                        "output " + path + " is a symbolic link to " + Files.readSymbolicLink(path)
+                                + ", which does not exist; create that file, or remove the link");
             }
             return path.toAbsolutePath();
         }

@@ -6,8 +6,18 @@ import org.jspecify.annotations.Nullable;
 
 /** The optional fields that select what a command acts on or what it guarantees, and whose absence selects something else or more. */
 public final class SelectorFields {
-    private static final List<String> NAMES =
-            List.of("hold", "stop_id", "observed_holds", "node", "remove", "repository", "backup", "range", "grace_ms", "volume_snapshots", "release_after_ms");
+    private static final List<String> NAMES = List.of(
+            "hold",
+            "stop_id",
+            "observed_holds",
+            "node",
+            "remove",
+            "repository",
+            "backup",
+            "range",
+            "grace_ms",
+            "volume_snapshots",
+            "release_after_ms");
     /** The empty key is a key. */
     private static final List<String> NAMES_WITH_EMPTY_VALUE = List.of("key", "key_base64");
 

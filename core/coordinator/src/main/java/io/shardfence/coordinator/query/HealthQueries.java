@@ -341,7 +341,11 @@ public record HealthQueries(LeaderContext context, HealthProber prober) {
                     .map(node -> createVoter(node, getProcessState(group, node)))
                     .toList();
             boolean isForming = group != Groups.COORDINATOR && isForming(group);
- return new GroupCondition(group, members, List.of(), isForming ? Groups.FORMING_REASON + ", and no leader reports" : "no leader reports");
+            return new GroupCondition(
+                    group,
+                    members,
+                    List.of(),
+                    isForming ? Groups.FORMING_REASON + ", and no leader reports" : "no leader reports");
         }
         int voterCount = 0;
         int responsiveCount = 0;

@@ -216,7 +216,8 @@ public record StatusQueries(
             NodeSummary.Builder summary = reply.getNodesBuilder(reply.getNodesCount() - 1);
             describeDisk(summary, node.getId());
             if (context.liveness().isAlive(node.getId())) {
-                summary.setTopologyVersion(context.liveness().getRecentHeartbeat(node.getId()).getTopologyVersion());
+                summary.setTopologyVersion(
+                        context.liveness().getRecentHeartbeat(node.getId()).getTopologyVersion());
             }
             if (topology.getLostNodesList().contains(node.getId())) {
                 summary.setLost(true);

@@ -1,7 +1,5 @@
 package io.shardfence.raft.context;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.shardfence.protocol.wire.RaftBatch;
 import io.shardfence.protocol.wire.RaftHeartbeat;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -10,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Decides which processes are alive, from one stream of heartbeats for each pair that shares a group. */
 public final class PeerMonitor {

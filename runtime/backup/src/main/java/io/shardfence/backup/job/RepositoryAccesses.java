@@ -39,9 +39,10 @@ public final class RepositoryAccesses {
         RepositoryAccess.Builder access = RepositoryAccess.newBuilder().setKey(readKey(keyFile));
         if (!location.contains("://")) {
             if (MISTYPED_LOCATION.matcher(location).lookingAt()) {
-                throw new IllegalArgumentException("--repository must be a directory or s3://bucket/prefix, but '" + location
-                        + "' looks like a mistyped URL, a remote path, or an unexpanded ~ or variable; for a directory with that name, write './"
-                        + location + "'");
+                throw new IllegalArgumentException(
+                        "--repository must be a directory or s3://bucket/prefix, but '" + location
+                                + "' looks like a mistyped URL, a remote path, or an unexpanded ~ or variable; for a directory with that name, write './"
+                                + location + "'");
             }
             return access.setLocation(
                             Path.of(location).toAbsolutePath().normalize().toString())

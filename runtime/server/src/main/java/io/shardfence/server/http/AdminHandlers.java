@@ -1,8 +1,5 @@
 package io.shardfence.server.http;
 
-import java.util.concurrent.TimeUnit;
-import io.shardfence.protocol.wire.ShardsQuery;
-import io.shardfence.protocol.wire.NodeInfo;
 import com.google.protobuf.Message;
 import io.shardfence.httpapi.AdminRoute;
 import io.shardfence.httpapi.AdminRoutes;
@@ -17,7 +14,9 @@ import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.CheckReply;
 import io.shardfence.protocol.wire.ErrorReply;
+import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.ShardsQuery;
 import io.shardfence.protocol.wire.StartCommand;
 import io.shardfence.protocol.wire.WaitingGroup;
 import io.shardfence.routing.ClusterClient;
@@ -26,10 +25,16 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** Serves the {@link AdminRoutes} by sending each request to the coordinators. */
-record AdminHandlers(ClusterClient client, Supplier<List<WaitingGroup>> waitingGroups, QueryGates gates, Supplier<List<NodeInfo>> knownNodes, Executor logicExecutor) {
+record AdminHandlers(
+        ClusterClient client,
+        Supplier<List<WaitingGroup>> waitingGroups,
+        QueryGates gates,
+        Supplier<List<NodeInfo>> knownNodes,
+        Executor logicExecutor) {
     List<Route> createRoutes() {
         return AdminRoutes.ALL.stream()
                 .map(AdminRoutes::findVariants)
@@ -79,7 +84,8 @@ record AdminHandlers(ClusterClient client, Supplier<List<WaitingGroup>> waitingG
         long deadlineNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
         CompletableFuture<AdminReply> reply = new CompletableFuture<>();
         client.sendAdminRequest(request, timeoutMs, reply::complete);
-        return reply.thenCompose(result -> addUnconfirmedNodes(result, TimeUnit.NANOSECONDS.toMillis(deadlineNs - System.nanoTime())))
+        return reply.thenCompose(result ->
+                        addUnconfirmedNodes(result, TimeUnit.NANOSECONDS.toMillis(deadlineNs - System.nanoTime())))
                 .thenCompose(result -> encodeReply(request, result, Runnable::run));
     }
 
@@ -88,7 +94,8 @@ record AdminHandlers(ClusterClient client, Supplier<List<WaitingGroup>> waitingG
             return CompletableFuture.completedFuture(result);
         }
         // A poll takes one interval, and its query at most another.
-        long pollCount = Math.min(UnconfirmedNodes.MAX_POLL_COUNT, remainingMs / (2 * UnconfirmedNodes.POLL_INTERVAL_MS));
+        long pollCount =
+                Math.min(UnconfirmedNodes.MAX_POLL_COUNT, remainingMs / (2 * UnconfirmedNodes.POLL_INTERVAL_MS));
         return UnconfirmedNodes.findNames(
                         result.getCommand().getOutcome().getTopologyVersion(),
                         knownNodes.get().stream().map(NodeInfo::getName).toList(),
@@ -100,7 +107,9 @@ record AdminHandlers(ClusterClient client, Supplier<List<WaitingGroup>> waitingG
     }
 
     private CompletableFuture<AdminReply> pollShards() {
-        AdminRequest query = AdminRequest.newBuilder().setShards(ShardsQuery.getDefaultInstance()).build();
+        AdminRequest query = AdminRequest.newBuilder()
+                .setShards(ShardsQuery.getDefaultInstance())
+                .build();
         CompletableFuture<AdminReply> reply = new CompletableFuture<>();
         CompletableFuture.delayedExecutor(UnconfirmedNodes.POLL_INTERVAL_MS, TimeUnit.MILLISECONDS, logicExecutor)
                 .execute(() -> client.sendAdminRequest(query, UnconfirmedNodes.POLL_INTERVAL_MS, reply::complete));

@@ -20,7 +20,8 @@ public final class EmbeddedHttpServer {
                 new HttpConnections(new MemoryBudget(channel.eventLoop(), Integer.MAX_VALUE, warning -> {}), () -> 0);
         QueryGates gates = QueryGates.create(channel.eventLoop(), () -> Runnable::run, limits);
         Router router = new Router(
-                new RequestGuard("", "localhost", null), new AdminHandlers(client, List::of, gates, List::of, channel.eventLoop()).createRoutes());
+                new RequestGuard("", "localhost", null),
+                new AdminHandlers(client, List::of, gates, List::of, channel.eventLoop()).createRoutes());
         HttpServer.addHandlers(channel, router, new HttpConnection(channel, limits));
     }
 

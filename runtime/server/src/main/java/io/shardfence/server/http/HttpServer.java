@@ -65,7 +65,13 @@ public final class HttpServer implements Listener {
                 savedBackupCommands);
         NodeHandlers nodeHandlers = new NodeHandlers(context, outbox);
         List<Route> routes = new ArrayList<>();
-        routes.addAll(new AdminHandlers(context.client(), nodeHandlers::getWaitingGroups, gates, () -> context.topology().get().getNodesList(), context.runtime()).createRoutes());
+        routes.addAll(new AdminHandlers(
+                        context.client(),
+                        nodeHandlers::getWaitingGroups,
+                        gates,
+                        () -> context.topology().get().getNodesList(),
+                        context.runtime())
+                .createRoutes());
         routes.add(new ShardChunksHandler(context.client(), gates.large()).createRoute());
         routes.addAll(nodeHandlers.createRoutes());
         routes.add(new LostNodesHandler(context).createRoute());

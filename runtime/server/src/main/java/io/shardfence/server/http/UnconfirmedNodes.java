@@ -24,15 +24,17 @@ final class UnconfirmedNodes {
         if (names.isEmpty() || pollCount <= 0) {
             return CompletableFuture.completedFuture(names);
         }
-        return pollShards.get().thenCompose(reply -> findNames(
-                version,
-                reply.hasShards()
-                        ? reply.getShards().getNodesList().stream()
-                                .filter(node -> node.getTopologyVersion() < version)
-                                .map(NodeSummary::getName)
-                                .toList()
-                        : names,
-                pollCount - 1,
-                pollShards));
+        return pollShards
+                .get()
+                .thenCompose(reply -> findNames(
+                        version,
+                        reply.hasShards()
+                                ? reply.getShards().getNodesList().stream()
+                                        .filter(node -> node.getTopologyVersion() < version)
+                                        .map(NodeSummary::getName)
+                                        .toList()
+                                : names,
+                        pollCount - 1,
+                        pollShards));
     }
 }

@@ -38,7 +38,9 @@ class UnconfirmedNodesTest {
     }
 
     private List<String> findNames() {
-        return UnconfirmedNodes.findNames(VERSION, List.of("a", "b"), 3, () -> CompletableFuture.completedFuture(replies.remove())).join();
+        return UnconfirmedNodes.findNames(
+                        VERSION, List.of("a", "b"), 3, () -> CompletableFuture.completedFuture(replies.remove()))
+                .join();
     }
 
     private static AdminReply createReply(long firstVersion, long secondVersion) {
