@@ -14,7 +14,6 @@ Figures are of 0.7.0 or its development builds, unless they name another version
 | Area | Fault |
 |---|---|
 | Copies | On one-core servers, one run of 0.5.0 had moves in flight for 182 s at 9 MiB/s, and failed the check of promise 8. A later build passed at 11 MiB/s. |
-| Copies | A move to an idle shard whose disks hang holds its chunk for 10 s. Beside nine such shards, a small drain [took 34 s](decisions/check-0.8-takeover.md). |
 | Copies | A slow or rebuilding replica slows or pauses the moves into its shard. An absent one pauses them for 15 s, and needs a rebuild if a job then goes on without it. |
 | Copies | While a recipient [compacts level 0](bugs/level-0-collapse.md), copies to its shards pause, and `status` shows only `copying`. If users' writes keep that compaction running, a shard takes one file every 30 s. That aborted no move in two runs. Rebuilds do not pause. |
 | Pacer | Among delays with another cause, it tolerates stalls of up to 35 ms that the job does cause. That rule was tested only against a model. |

@@ -39,7 +39,7 @@ What the first list did provide is that an outdated list gets replaced. `takeove
 | Compare the time of the shard's last list with that of the last change | After a rollback, a lost list can have a later time and other content. |
 | Log the shares as a driver record | Up to 32 KB in every checkpoint, for a hint that the next plan replaces within half a second. |
 
-**Cost.** A directive and a report grow by 10 bytes, and the leader's heartbeat by 8 bytes a shard if the weights differ. An idle shard whose disk hangs is no longer found by a term's first list, so it can get moves for 2.5 s once, as it always could within a term. Each of those holds its chunk for 10 s, which [made one drain take 34 s](check-0.8-takeover.md) instead of 1.
+**Cost.** A directive and a report grow by 10 bytes, and the leader's heartbeat by 8 bytes a shard if the weights differ. An idle shard whose disk hangs is no longer found by a term's first list, so it can get moves for 2.5 s once, as it always could within a term. Each of those held its chunk for 10 s, which [made one drain take 34 s](../bugs/takeover-1.md) instead of 1.
 Fewer shards hold the newest decision, so the evidence of a rollback rests on the witness shards and the shards of moves, as within a term. Below cluster version 9 every shard still gets a list.
 
 ## Result

@@ -14,6 +14,7 @@ import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 
 /** Finds the shards that should receive no table files now, because a member that will return would miss them and be rebuilt, and those that have just let a freeze time out. */
@@ -43,7 +44,18 @@ public final class RecipientHealth {
 
     /** Returns whether a new move should go to another shard. Unlike {@link #isAvoided}, a stalled freeze does not affect open moves. */
     public boolean isUnfitRecipient(int shard) {
-        return isAvoided(shard) || isBackingOff(shard);
+        return isAvoided(shard) || isBackingOff(shard) || isStalled(shard);
+    }
+
+    /** Returns whether the servers that report a stall, such as a hung disk, leave {@code shard} no quorum. While idle, it reports as usual. */
+    boolean isStalled(int shard) {
+        List<Integer> replicas = context.state().getTopology().getShards(shard).getReplicasList();
+        int otherCount = 0;
+        for (int server : replicas) {
+            otherCount +=
+                    context.liveness().isAlive(server) && !context.liveness().isWorking(server) ? 0 : 1;
+        }
+        return otherCount < Groups.getQuorumSize(replicas.size());
     }
 
     private boolean isBackingOff(int shard) {

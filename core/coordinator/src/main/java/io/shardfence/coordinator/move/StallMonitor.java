@@ -13,6 +13,7 @@ import org.slf4j.LoggerFactory;
 public final class StallMonitor {
     private static final int INTERVAL_MS = 500;
     private static final int MAX_STALLED_MS = 10_000;
+    private static final int MAX_UNSTARTED_MS = 2_000;
     private static final int MAX_FROZEN_MS = 5_000;
     private static final Logger LOG = LoggerFactory.getLogger(StallMonitor.class);
 
@@ -69,6 +70,15 @@ public final class StallMonitor {
                 || context.state().copies.getJobCopies(copy.getJob()).iterator().next() == copy;
     }
 
+    /** Returns whether the move holds its chunks for a recipient that can store nothing, and has no progress to lose. */
+    private boolean shouldChooseOtherRecipient(TrackedCopy tracked) {
+        return !tracked.copy.isReshard()
+                && tracked.copy.getStalledMs() >= MAX_UNSTARTED_MS
+                && tracked.batchCount == 0
+                && tracked.getTransferredByteCount() == 0
+                && recipientHealth.isStalled(tracked.copy.getRecipient());
+    }
+
     private void recordStall(TrackedCopy tracked, int elapsedMs) {
         boolean frozen = tracked.stage.isFrozen();
         RecordStall.Builder stall = RecordStall.newBuilder()
@@ -81,7 +91,9 @@ public final class StallMonitor {
             pendingCount--;
             Copy copy = tracked.copy;
             if (result.accepted()
-                    && (frozen ? copy.getFrozenMs() >= MAX_FROZEN_MS : copy.getStalledMs() >= MAX_STALLED_MS)) {
+                    && (frozen
+                            ? copy.getFrozenMs() >= MAX_FROZEN_MS
+                            : copy.getStalledMs() >= MAX_STALLED_MS || shouldChooseOtherRecipient(tracked))) {
                 LOG.info(
                         "aborting a stalled move: term={} move={} donor={} recipient={} frozen={} donor_receipt={} recipient_receipt={}",
                         context.term(),
