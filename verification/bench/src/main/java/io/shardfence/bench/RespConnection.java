@@ -44,16 +44,29 @@ final class RespConnection implements DataConnection {
 
     private static final int MAX_WRITES_PER_FLUSH = 256;
 
+    /** Longer than a running router lets a command wait, which is 25 s for memory. */
+    private static final long REPLY_TIMEOUT_MS = 30_000;
+
+    /** The timeout is counted in checks, so that a pause of this process counts against no router. */
+    private static final int TIMEOUT_CHECK_COUNT = 30;
+
     private final EventLoopGroup eventLoop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
     private final List<NodeEntry> servers;
     private final @Nullable Credentials credentials;
+    private final long checkIntervalMs;
     private final @Nullable Pipeline[] pipelines = new Pipeline[CONNECTION_COUNT];
     private int nextIndex;
     private int nextServer;
 
     RespConnection(ClusterFile file, List<NodeEntry> servers) {
+        this(file.getCredentials(), servers, REPLY_TIMEOUT_MS);
+    }
+
+    /** A connection that awaits a reply and gets none for {@code replyTimeoutMs} is closed. */
+    RespConnection(@Nullable Credentials credentials, List<NodeEntry> servers, long replyTimeoutMs) {
         this.servers = servers;
-        credentials = file.getCredentials();
+        this.credentials = credentials;
+        checkIntervalMs = replyTimeoutMs / TIMEOUT_CHECK_COUNT;
         nextServer = ThreadLocalRandom.current().nextInt(servers.size());
     }
 
@@ -116,6 +129,7 @@ final class RespConnection implements DataConnection {
     private final class Pipeline extends SimpleChannelInboundHandler<RedisMessage> {
         private final Queue<Consumer<DataResult>> callbacks = new ArrayDeque<>();
         private final ChannelFuture connection;
+        private int silentCheckCount;
 
         Pipeline(NodeEntry server) {
             connection = new Bootstrap()
@@ -161,7 +175,22 @@ final class RespConnection implements DataConnection {
         }
 
         @Override
+        public void channelActive(ChannelHandlerContext context) {
+            var timer = context.executor()
+                    .scheduleWithFixedDelay(this::checkTimeout, checkIntervalMs, checkIntervalMs, TimeUnit.MILLISECONDS);
+            context.channel().closeFuture().addListener(closed -> timer.cancel(false));
+        }
+
+        private void checkTimeout() {
+            silentCheckCount = callbacks.isEmpty() ? 0 : silentCheckCount + 1;
+            if (silentCheckCount > TIMEOUT_CHECK_COUNT) {
+                connection.channel().close();
+            }
+        }
+
+        @Override
         protected void channelRead0(ChannelHandlerContext context, RedisMessage reply) {
+            silentCheckCount = 0;
             callbacks.remove().accept(decodeReply(reply));
         }
 
