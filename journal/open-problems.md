@@ -48,9 +48,9 @@ Figures are of 0.7.0 or its development builds, unless they name another version
 | Scale | A search of the balancer, a measurement of the disks and the last step of `status` [visit all shards](decisions/leader-at-scale.md): 5 to 40 ms with 10,000, and up to 110 in cold code. Creating such a cluster takes one turn of 0.3 s. A router has a connection to every server. |
 | Slow servers | A server that is slow but alive keeps its replicas. On 400 one-core machines one had a part in 40 to 70% of the slowest writes, which took up to 5.7 s. On noisy machines servers judge themselves slow and normal in turn, which caused 20 shard elections a second among 950. A coordinator that judges itself slow still wins elections, and then hands over. |
 | Unexplained | With 4,000 shards the servers were 54% idle during a restore of 41 s. Rebuilds of small replicas [wait for compactions](bugs/dense-repair.md). On 950 servers one chunk of a reshard took 18 s longer than the others. On 12 noisy servers one write took 10 s during a repair, and a repair during a rebalance 64 s. |
-| Bench | `bench` has no timeout for RESP, so it does not finish beside a paused server. Its preload gives up after five passes if a slow replica refuses writes, as for 6,716 of 18.9 million rows in one run. |
+| Bench | The preload of `bench` gives up after five passes if a slow replica refuses writes, as for 6,716 of 18.9 million rows in one run. |
 | RESP | Clients that send one command at a time get no backpressure while a router connects. On 12 just-started servers whose hosts withheld 20 to 55% of their time, 2.6% of the first 10 s failed. TLS handshakes of the RESP and HTTP ports do not yield. |
-| RESP | On an overloaded machine, a half-closed pipeline of 20,000 writes once had only 1,024 applied. The likely cause is by design: an end of input 50 ms after the last command counts as a client's timeout. At twice the sustainable rate, 12% of the writes there ended `UNKNOWN`. |
+| RESP | A half-close that comes 50 ms after the router has read the last command counts as a client's timeout, and [cancels the unanswered writes](bugs/known-45.md). At twice the sustainable rate, 12% of the writes on an overloaded machine ended `UNKNOWN`. |
 | Prune | One server deletes the files, and the job shows no progress while the servers read. A schedule reads an older kept backup again only when it deletes the one before it. Files of interrupted uploads stay while their layer is needed. |
 | Backup | A cut needs all shards within one pause. With 10,000 shards on one overloaded machine, 7 of 8 default backups got theirs, and up to 2.4% of the RESP writes timed out meanwhile. The eighth exited 75. |
 | HTTP | By reading, a large import can take 500 MiB of the node's heap. |

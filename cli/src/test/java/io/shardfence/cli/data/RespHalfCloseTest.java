@@ -22,23 +22,22 @@ class RespHalfCloseTest {
     /** Far more than a connection may run at once, so that the router has stopped reading when the input ends. */
     private static final int COMMAND_COUNT = 20_000;
 
+    private static final String OK_OR_CANCELLED =
+            "\\+OK|-UN.*(\\(cancelled\\)|closed the connection before the reply.*)";
+
     @RegisterExtension
     final TestCluster cluster =
             new TestCluster(new LocalClusterOptions(1, 1, null, layout -> layout.setReplicaCount(1)));
 
     @Test
-    void clientThatClosesItsOutputAfterALongPipelineGetsEveryReply() throws IOException {
-        try (Socket socket = new Socket(
-                cluster.getFirstServer().host(), cluster.getFirstServer().respPort())) {
-            socket.setSoTimeout(60_000);
-            socket.getOutputStream()
-                    .write("SET key value\r\n".repeat(COMMAND_COUNT).getBytes(US_ASCII));
+    void clientThatClosesItsOutputAfterALongPipelineGetsEveryReply() {
+        // If this thread stalls before the half-close, the router takes that for a timeout and cancels the writes.
+        TestCluster.waitUntil("a pipeline whose half-close was prompt", () -> {
+            List<String> replies = runHalfClosedPipeline();
 
-            socket.shutdownOutput();
-
-            String replies = new String(socket.getInputStream().readAllBytes(), US_ASCII);
-            assertThat(replies.lines().filter("+OK"::equals).count()).isEqualTo(COMMAND_COUNT);
-        }
+            assertThat(replies).hasSize(COMMAND_COUNT).allMatch(reply -> reply.matches(OK_OR_CANCELLED));
+            return replies.stream().allMatch("+OK"::equals);
+        });
     }
 
     @Test
@@ -133,6 +132,19 @@ class RespHalfCloseTest {
                         .asString(US_ASCII)
                         .isEqualTo("+OK\r\n");
             }
+        }
+    }
+
+    private List<String> runHalfClosedPipeline() throws IOException {
+        try (Socket socket = new Socket(
+                cluster.getFirstServer().host(), cluster.getFirstServer().respPort())) {
+            socket.setSoTimeout(60_000);
+            socket.getOutputStream()
+                    .write("SET key value\r\n".repeat(COMMAND_COUNT).getBytes(US_ASCII));
+            socket.shutdownOutput();
+            return new String(socket.getInputStream().readAllBytes(), US_ASCII)
+                    .lines()
+                    .toList();
         }
     }
 

@@ -177,7 +177,8 @@ final class RespConnection implements DataConnection {
         @Override
         public void channelActive(ChannelHandlerContext context) {
             var timer = context.executor()
-                    .scheduleWithFixedDelay(this::checkTimeout, checkIntervalMs, checkIntervalMs, TimeUnit.MILLISECONDS);
+                    .scheduleWithFixedDelay(
+                            this::checkTimeout, checkIntervalMs, checkIntervalMs, TimeUnit.MILLISECONDS);
             context.channel().closeFuture().addListener(closed -> timer.cancel(false));
         }
 

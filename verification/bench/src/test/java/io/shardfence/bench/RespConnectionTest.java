@@ -25,7 +25,10 @@ class RespConnectionTest {
             CompletableFuture<DataResult> result = new CompletableFuture<>();
             try {
                 connection.executeOperation(
-                        OperationKind.OPERATION_KIND_SET, ByteString.copyFromUtf8("key"), ByteString.EMPTY, result::complete);
+                        OperationKind.OPERATION_KIND_SET,
+                        ByteString.copyFromUtf8("key"),
+                        ByteString.EMPTY,
+                        result::complete);
 
                 assertThat(result.get(60, TimeUnit.SECONDS).status()).isEqualTo(DataResult.Status.UNKNOWN);
             } finally {
