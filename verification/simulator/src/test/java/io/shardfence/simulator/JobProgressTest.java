@@ -26,6 +26,7 @@ import io.shardfence.raft.RaftOptions;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.RuleSet;
 import io.shardfence.simulator.cluster.SimulatedCluster;
+import io.shardfence.simulator.cluster.SimulatedNode;
 import io.shardfence.simulator.workload.MemoryRepository;
 import io.shardfence.simulator.workload.SlowWorkers;
 import java.util.ArrayList;
@@ -154,11 +155,7 @@ class JobProgressTest implements SlowWorkers.Behavior {
     @Test
     void sharesThatEndedLongBeforeAFailoverAreNotRepeated() {
         startCluster();
-        sendRequest(repository.createRequest(
-                JOB,
-                BeginRepositoryJobCommand.newBuilder()
-                        .setPrune(PruneSpec.newBuilder().setKeep(1)),
-                30_000));
+        submitPrune();
         simulation.getScheduler().runFor(60_000);
         assertThat(simulation.readJob(JOB).hasEndTimeUs()).isFalse();
 
@@ -166,6 +163,34 @@ class JobProgressTest implements SlowWorkers.Behavior {
 
         assertThat(waitForJob(Job::hasEndTimeUs).hasResult()).isTrue();
         assertThat(startedShares).hasSizeGreaterThan(2).doesNotHaveDuplicates();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, true", "10, false"})
+    void longTaskOutlastsRollingRestartsUnlessTheyNeverEnd(int restartCount, boolean expectsResult) {
+        startCluster();
+        submitPrune();
+
+        for (int count = 0; count < restartCount; count++) {
+            restartServersInTurn();
+        }
+
+        assertThat(waitForJob(Job::hasEndTimeUs).hasResult()).isEqualTo(expectsResult);
+    }
+
+    @Test
+    void uploadThatStoresNoRowsKeepsItsCutThroughARollingRestart() {
+        startCluster();
+        uploadDurationMs = 200_000;
+        submitBackup("");
+        waitForJob(job -> job.getStage().equals("uploading"));
+        simulation.getScheduler().runFor(70_000);
+        uploadDurationMs = 40_000;
+
+        restartServersInTurn();
+
+        assertThat(waitForJob(Job::hasEndTimeUs).getResult().getBackup().getBackup())
+                .isEqualTo("backup-00000");
     }
 
     @ParameterizedTest
@@ -289,6 +314,25 @@ class JobProgressTest implements SlowWorkers.Behavior {
             int successor = replicas.get((replicas.indexOf(node.getId()) + 1) % replicas.size());
             node.getProcess().defer(() -> node.getRaftHost().transferLeadership(shard, successor));
         });
+    }
+
+    private void restartServersInTurn() {
+        for (SimulatedNode node : cluster.getAllNodes()) {
+            if (!node.isCoordinator()) {
+                simulation.getScheduler().runFor(10_000);
+                node.getProcess().crash();
+                simulation.getScheduler().runFor(6_000);
+                simulation.startCluster();
+            }
+        }
+    }
+
+    private void submitPrune() {
+        sendRequest(repository.createRequest(
+                JOB,
+                BeginRepositoryJobCommand.newBuilder()
+                        .setPrune(PruneSpec.newBuilder().setKeep(1)),
+                30_000));
     }
 
     private void submitBackup(String sessionToken) {

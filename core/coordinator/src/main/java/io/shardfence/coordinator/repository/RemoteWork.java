@@ -37,6 +37,9 @@ final class RemoteWork {
     /** Polling delays the end of the work by at most its duration divided by this. */
     private static final int AGE_PER_POLL_INTERVAL = 16;
 
+    /** Covers several rolling restarts of all servers. Work that crashes every server which runs it still fails. */
+    private static final int MAX_ENDED_SILENCE_COUNT = 20;
+
     /** When a store fails, each of thousands of records has a failure. */
     private static final int MAX_LOGGED_FAILURE_LENGTH = 512;
 
@@ -55,6 +58,7 @@ final class RemoteWork {
     private boolean hasAnyReply;
     private boolean isSilent = true;
     private boolean hasFailed;
+    private int endedSilenceCount;
     private long storedRowCount;
     private long lastReplyMs;
     private long firstFailureMs;
@@ -100,6 +104,7 @@ final class RemoteWork {
         firstFailureMs = state.getFirstFailureMs();
         storedRowCount = state.getStoredRowCount();
         hasFailed = state.getHasFailed();
+        endedSilenceCount = state.getEndedSilenceCount();
     }
 
     /**
@@ -204,12 +209,24 @@ final class RemoteWork {
             if (progress.getRowCount() > storedRowCount) {
                 storedRowCount = progress.getRowCount();
                 failuresByServer.clear();
+                endedSilenceCount = 0;
             }
-            // The server is no longer silent.
-            failuresByServer.remove(servers.get(serverIndex), JobReply.getDefaultInstance());
+            removeEndedSilences();
             saveState();
             listener.onProgress(progress);
             schedulePoll();
+        }
+    }
+
+    /** A task reports no rows, so the silences of a rolling restart would otherwise add up to a failure of all servers. */
+    private void removeEndedSilences() {
+        for (int server : servers) {
+            if (endedSilenceCount < MAX_ENDED_SILENCE_COUNT
+                    && (server == servers.get(serverIndex)
+                            || scope.getContext().liveness().isWorking(server))
+                    && failuresByServer.remove(server, JobReply.getDefaultInstance())) {
+                endedSilenceCount++;
+            }
         }
     }
 
@@ -257,6 +274,7 @@ final class RemoteWork {
                 .addAllServers(servers)
                 .setServerIndex(serverIndex)
                 .setHasAnyReply(hasAnyReply)
+                .setEndedSilenceCount(endedSilenceCount)
                 .setHasFailed(hasFailed);
         if (isSilent) {
             state.setSilenceStartMs(lastReplyMs);

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -81,8 +82,8 @@ final class PruneSelection {
                     .findFirst();
             Optional<String> problem = findNewDefect(successor.getValue(), expired.get());
             if (problem.isEmpty()) {
-                problem = manifestDamage.or(
-                        () -> checks.findDamage(listUnsharedLayers(successor.getValue(), expired.get())));
+                problem =
+                        manifestDamage.or(() -> findNewDamage(successor.getValue(), expired.get(), checks::findDamage));
                 // The expired backup stays in any case, so this reads no rows.
                 problem.ifPresent(unused -> requireUndamaged(expired.get(), newer, checks::findKnownDamage));
             }
@@ -123,13 +124,13 @@ final class PruneSelection {
         requireUndamaged(deleted, complete, checks::findDamage);
     }
 
-    private static void requireUndamaged(
+    private void requireUndamaged(
             BackupManifest deleted,
             Collection<BackupManifest> candidates,
             Function<List<BlobReference>, Optional<String>> damageFinder) {
         Set<String> damages = new TreeSet<>();
         for (BackupManifest candidate : candidates) {
-            Optional<String> damage = damageFinder.apply(listUnsharedLayers(candidate, deleted));
+            Optional<String> damage = findNewDamage(candidate, deleted, damageFinder);
             if (damage.isEmpty()) {
                 return;
             }
@@ -142,12 +143,18 @@ final class PruneSelection {
         return Catalog.findDefect(deleted).isPresent() ? Optional.empty() : Catalog.findDefect(kept);
     }
 
-    /** Damage in a layer that both backups have has ruined {@code deleted} too, so only the other layers count. */
-    private static List<BlobReference> listUnsharedLayers(BackupManifest kept, BackupManifest deleted) {
+    /**
+     * Damage in a layer that both backups have has ruined {@code deleted} too, so only the other layers count. The copy of a layer that a
+     * split has caused shares the rows, but is a file of its own.
+     */
+    private Optional<String> findNewDamage(
+            BackupManifest kept, BackupManifest deleted, Function<List<BlobReference>, Optional<String>> damageFinder) {
         Set<String> sharedDirectories = FileCheck.listDirectories(deleted.getLayersList());
-        return kept.getLayersList().stream()
-                .filter(layer -> !sharedDirectories.contains(FileCheck.getDirectory(layer)))
-                .toList();
+        Map<Boolean, List<BlobReference>> layersByIsCopy = kept.getLayersList().stream()
+                .filter(layer -> !deleted.getLayersList().contains(layer))
+                .collect(Collectors.partitioningBy(layer -> sharedDirectories.contains(FileCheck.getDirectory(layer))));
+        return checks.findKnownDamage(layersByIsCopy.getOrDefault(true, List.of()))
+                .or(() -> damageFinder.apply(layersByIsCopy.getOrDefault(false, List.of())));
     }
 
     private static AdminException createRefusal(Collection<String> problems) {

@@ -53,6 +53,7 @@ class IntactBackupTest {
 
     private ModelBackups backups;
     private Catalog catalog;
+    private int chunkCount = 1;
     private BackupSteps steps;
     /** Every write request so far, to be applied once more. */
     private final List<Callable<?>> writes = new CopyOnWriteArrayList<>();
@@ -235,6 +236,25 @@ class IntactBackupTest {
         assertThat(readFiles).noneMatch(file -> file.contains("/rows-"));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void backupBeforeASplitStaysOnlyIfTheCopyOfItsLayerIsLost(boolean losesCopy) throws Exception {
+        String expiredId = addBackup(true);
+        chunkCount = 2;
+        String copyFile = catalog.readManifest(addBackup(false)).getLayers(1).getFile();
+        addBackup(true);
+        assertThat(copyFile)
+                .contains(expiredId)
+                .isNotEqualTo(catalog.readManifest(expiredId).getLayers(0).getFile());
+        if (losesCopy) {
+            Files.delete(directory.resolve(copyFile));
+        }
+        readFiles.clear();
+
+        assertThat(catalog.pruneBackups(2, List.of()).getKeptList()).hasSize(losesCopy ? 3 : 2);
+        assertThat(readFiles).noneMatch(file -> file.contains(expiredId) && file.contains("/rows-"));
+    }
+
     @Test
     void verificationOfAPrunedBackupReportsNoDamage() throws Exception {
         String prunedId = addBackup(true);
@@ -305,10 +325,10 @@ class IntactBackupTest {
             throws IOException, InterruptedException {
         for (int shard = 0; shard < SHARD_COUNT; shard++) {
             ShardCut.Builder cut =
-                    ShardCut.newBuilder().setShard(shard).setRowVersion(1).setChunkCount(1);
+                    ShardCut.newBuilder().setShard(shard).setRowVersion(1).setChunkCount(chunkCount);
             List<Row> rows = new ArrayList<>();
             if (shard == ownerShard) {
-                cut.addChunks(ChunkSpace.createRange(0, 1));
+                cut.addChunks(ChunkSpace.createRange(0, chunkCount));
                 rows.add(Row.newBuilder()
                         .setKey(ByteString.copyFromUtf8(prepared.getBackupId()))
                         .build());
@@ -327,7 +347,7 @@ class IntactBackupTest {
                 .setPredecessorId(prepared.getPredecessorId())
                 .setContinuesPredecessor(true)
                 .setCutIndexes(ByteString.copyFrom(new byte[SHARD_COUNT * Long.BYTES]))
-                .setChunkCount(1)
+                .setChunkCount(chunkCount)
                 .setTimeUs(toMicros(clockTime))
                 .setClusterVersion(clusterVersion)
                 .build();
