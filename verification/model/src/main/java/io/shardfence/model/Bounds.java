@@ -117,6 +117,8 @@ enum Bounds {
     LOST_ENTRIES(ROLLBACK, "losesEntries = true"),
     RECOVERED_COORDINATORS(Specification.COORDINATOR_RECOVERY, "maxFailovers = 1"),
     LAGGING_SURVIVORS(Specification.RECOVERED_OWNER, "maxMoves = 3"),
+    OUTDATED_ROWS(Specification.OUTDATED_ROWS, "losesCoordinators = false"),
+    OUTDATED_CLAIMS(Specification.OUTDATED_ROWS, "losesCoordinators = true"),
     SKIPPED_LISTS(Specification.TAKEOVER, "maxChanges = 4"),
     LOST_COMMIT(Specification.INHERITED_RECEIPTS, "maxRollbacks = 2"),
     TRUSTED_DISKS(Specification.CORRECTION, "splitsChunks = false"),

@@ -77,6 +77,8 @@ enum Goal {
     OLD_DISK_IS_CORRECTED(Bounds.SOLE_REPLICA, "OldDiskIsCorrected"),
     CHECK_APPLIES_COMMIT(Bounds.SOLE_REPLICA, "CheckAppliesCommit"),
     CHUNK_IS_DISPUTED(Bounds.LAGGING_SURVIVORS, "ChunkIsDisputed"),
+    PREPARED_COPY_IS_COMMITTED(Bounds.OUTDATED_CLAIMS, "PreparedCopyIsCommitted"),
+    OUTDATED_ROWS_ARE_NAMED(Bounds.OUTDATED_CLAIMS, "OutdatedRowsAreNamed"),
     RECOVERY_COMPLETES_MOVE(Bounds.RECOVERED_COORDINATORS, "RecoveryCompletesMove"),
     RECOVERY_ABORTS_PREPARED_MOVE(Bounds.RECOVERED_COORDINATORS, "RecoveryAbortsPreparedMove"),
     MOVE_FOLLOWS_ROLLBACK(Bounds.WITNESSED_ROLLBACK, "MoveFollowsRollback"),

@@ -414,6 +414,14 @@ public enum Race implements KnownRace {
             Bounds.LAGGING_SURVIVORS,
             "LatestOwnerKeepsChunk",
             "A completed move's version counts for all chunks of its recipient."),
+    ANY_PREPARED_COPY_COMMITS(
+            Bounds.OUTDATED_ROWS, "ServedRowsAreLatest", "A correction commits the prepared copy of an aborted move."),
+    OWNED_CHUNK_IS_CURRENT(
+            Bounds.OUTDATED_ROWS, "ServedRowsAreLatest", "A correction keeps the rows of a chunk that has returned."),
+    RECOVERY_IGNORES_DEPARTURES(
+            Bounds.OUTDATED_CLAIMS, "ServedRowsAreLatest", "A recovery ignores the donors' hints."),
+    RECOVERY_IGNORES_LOG(
+            Bounds.OUTDATED_CLAIMS, "ServedRowsAreLatest", "A recovery ignores the commits in its own log."),
     FENCE_DROPS_COPIES(
             Bounds.RECOVERED_COORDINATORS, "RecoveredMapIsExact", "A recovery's fence ends the shard's copies."),
     RECOVERY_ABORTS_ALL_MOVES(

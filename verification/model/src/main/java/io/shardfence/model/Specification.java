@@ -32,6 +32,7 @@ enum Specification {
     TAKEOVER("takeover.pml", "LEADERSHIPS 3"),
     COORDINATOR_RECOVERY("coordinator_recovery.pml", "SHARDS 2"),
     RECOVERED_OWNER("recovered_owner.pml", "SHARDS 3"),
+    OUTDATED_ROWS("outdated_rows.pml", "SHARDS 3"),
     TOPOLOGIES("topologies.pml", "MAX_VERSION 6"),
     VERIFICATION("verification.pml", "NODES 5"),
     ADMISSION("admission.pml", "COORDINATORS 3"),
