@@ -36,6 +36,12 @@ groups:
         annotations:
           summary: "The coordinators have lost entries, and refuse every stop, job and change of a node."
           runbook_url: docs/operating/runbooks.md#shardfencecoordinatorsrolledback
+      - alert: ShardfenceRangesLostRows
+        expr: sum by (job) (shardfence_incomplete_shards) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shards have ranges that lost rows, so requests for the missing rows fail, and so do backups."
+          runbook_url: docs/operating/runbooks.md#shardfencerangeslostrows
       - alert: ShardfenceRequestsFailing
         expr: |
           sum by (job) (rate(shardfence_request_failures_total[2m]))

@@ -13,4 +13,5 @@ A later report of those ranges needs a new command.
 
 **Cost.** One log entry for each acceptance.
 
-**Limit.** The command does not wait for that entry, because an unrelated move can last minutes. By reading, a second start on old disks before the entry still meets the acceptance.
+**Later.** At first the command did not wait for that entry, because an unrelated move can last minutes. It also exited 0 at once if the leader had no report of the shard.
+Now only moves of the accepted ranges delay the entry, and the command waits for it (`LossAcceptanceEndTest.commandWaitsUntilItsEndIsLogged`). It exits 75 while a shard that owns such a range has not reported.

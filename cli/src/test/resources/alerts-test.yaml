@@ -35,6 +35,13 @@ tests:
         exp_samples: [{labels: '{alertname="ShardfenceCoordinatorsRolledBack"}', value: 1}]
   - interval: 1m
     input_series:
+      - {series: 'shardfence_incomplete_shards{job="shardfence",instance="a"}', values: '1x60'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples: [{labels: '{alertname="ShardfenceRangesLostRows"}', value: 1}]
+  - interval: 1m
+    input_series:
       - {series: 'shardfence_request_failures_total{job="shardfence",instance="a"}', values: '0+2x60'}
       - {series: 'shardfence_request_seconds_count{job="shardfence",instance="a"}', values: '0+100x60'}
     promql_expr_test:

@@ -1,10 +1,12 @@
 package io.shardfence.simulator;
 
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
+import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_RETRYABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeDisk;
+import io.shardfence.fakes.FakeNetwork;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.ShardReport;
@@ -16,9 +18,24 @@ import org.junit.jupiter.api.Test;
 
 /** Shard 1 loses the upper half of the positions. Shard 2 owns nothing. */
 class LossAcceptanceEndTest {
-    private static final int UNRELATED_SHARD = 2;
-
     private final LostNodesScript script = new LostNodesScript(1, ClusterShape.createStopped(3, 3, 8, 1, 4));
+    private int silentShard = 2;
+
+    @Test
+    void commandWaitsUntilItsEndIsLogged() {
+        loseMove();
+        silentShard = 1;
+        FakeNetwork.MessageFilter dropReports = this::passOtherReports;
+        script.cluster.getNetwork().addFilter(dropReports);
+        restartCoordinators();
+        List<String> ranges = List.of("8000000000000000..100%");
+
+        assertThat(script.acceptLoss("accept", ranges).getStatus()).isEqualTo(OUTCOME_STATUS_RETRYABLE);
+
+        script.cluster.getNetwork().removeFilter(dropReports);
+        assertThat(script.acceptLoss("accept", ranges).getStatus()).isEqualTo(OUTCOME_STATUS_OK);
+        assertThat(script.countKeysNotFound()).isPositive();
+    }
 
     @Test
     void acceptanceEndsAlthoughAnUnrelatedShardHasNeverReported() {
@@ -58,7 +75,7 @@ class LossAcceptanceEndTest {
     private boolean passOtherReports(int sender, int receiver, Lane lane, Envelope message) {
         List<ShardReport> batch = message.getShardReportBatch().getReportsList();
         List<ShardReport> others = batch.stream()
-                .filter(report -> report.getShard() != UNRELATED_SHARD)
+                .filter(report -> report.getShard() != silentShard)
                 .toList();
         if (others.size() < batch.size()) {
             Envelope.Builder remainder = message.toBuilder()
@@ -66,6 +83,6 @@ class LossAcceptanceEndTest {
             script.cluster.getNetwork().injectMessage(sender, receiver, remainder.build(), 0);
             return false;
         }
-        return message.getShardReport().getShard() != UNRELATED_SHARD;
+        return message.getShardReport().getShard() != silentShard;
     }
 }

@@ -31,8 +31,19 @@ public record ShardRanges(LeaderContext context) {
                 .findFirst();
     }
 
-    /** Returns the reason to wait while a shard reports some of the {@code accepted} positions as incomplete. */
+    /** Returns the reason to wait until the end of the acceptance is logged. Before that, it would apply again to disks that lack the import. */
     public Optional<String> findAcceptanceWait(PositionSet accepted) {
+        PositionSet unfinished =
+                new PositionSet(context.state().lossAcceptances.getLatest().getPositionsList());
+        return findIncompleteRange(accepted)
+                .or(() -> unfinished.retainAll(accepted).isEmpty()
+                        ? Optional.empty()
+                        : Optional.of("the acceptance ends once every shard that owns these ranges has reported, and"
+                                + " their open moves have ended"));
+    }
+
+    /** Returns the reason to wait while a shard reports some of the {@code accepted} positions as incomplete. */
+    public Optional<String> findIncompleteRange(PositionSet accepted) {
         for (int shard = 0; shard < context.state().getTopology().getShardsCount(); shard++) {
             ShardReport report = context.reports().getReport(shard);
             PositionSet remaining = report.getIncompletePositionsCount() == 0

@@ -40,7 +40,9 @@ final class LossAcceptanceFinisher {
             appliedAcceptanceTimeUs = 0;
             return;
         }
+        PositionSet accepted = new PositionSet(acceptance.getPositionsList());
         Set<Long> moveIds = context.state().getCopies().stream()
+                .filter(copy -> overlapsCopy(accepted, copy))
                 .map(CopyRecord::getMoveId)
                 .filter(moveId -> moveId != 0)
                 .collect(Collectors.toCollection(TreeSet::new));
@@ -64,7 +66,15 @@ final class LossAcceptanceFinisher {
         return IntStream.range(0, context.state().getTopology().getShardsCount())
                         .allMatch(shard -> context.reports().getReport(shard).getRaftTerm() != 0
                                 || !ownsAnyPosition(shard, accepted))
-                && new ShardRanges(context).findAcceptanceWait(accepted).isEmpty();
+                && new ShardRanges(context).findIncompleteRange(accepted).isEmpty();
+    }
+
+    private boolean overlapsCopy(PositionSet positions, CopyRecord copy) {
+        ChunkSpace space = context.state().map.getSpace();
+        return IntStream.range(0, copy.getBoundsCount() / 2)
+                .anyMatch(index -> positions.overlapsRange(
+                        space.getFirstPosition(copy.getBounds(2 * index)),
+                        space.getLastPosition(copy.getBounds(2 * index + 1) - 1)));
     }
 
     private boolean ownsAnyPosition(int shard, PositionSet positions) {

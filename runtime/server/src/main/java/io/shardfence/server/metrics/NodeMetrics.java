@@ -121,6 +121,13 @@ public final class NodeMetrics {
                         && server.getHistory().isVerified())
                 .map(ShardView::shard)
                 .collect(Collectors.toSet());
+        metrics.addGauge(
+                "incomplete_shards",
+                "The shards that this server leads and that refuse requests in a range which has lost rows.",
+                server.getShardViews().stream()
+                        .filter(view -> view.leader()
+                                && !view.state().getIncompleteRanges().getRestrictedPositions().isEmpty())
+                        .count());
         for (int shard : server.getRaftHost().getGroups()) {
             metrics.addGauge(
                     "shard_leader",

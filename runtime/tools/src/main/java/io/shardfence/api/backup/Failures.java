@@ -1,10 +1,13 @@
 package io.shardfence.api.backup;
 
 import io.shardfence.api.admin.AdminException;
+import io.shardfence.api.data.ShardfenceException;
 import io.shardfence.client.DataResult;
+import io.shardfence.protocol.Disputes;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.ResultCode;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 
@@ -34,22 +37,33 @@ public final class Failures {
         }
     }
 
-    /** Reports a failed request as {@code retryable}. */
+    /** Reports a failed request as {@code retryable}, unless its range has lost rows. */
     public static <T> T awaitResult(Future<T> request, String action) throws InterruptedException {
         try {
             return request.get();
         } catch (ExecutionException e) {
+            if (e.getCause() instanceof ShardfenceException failure) {
+                requireCompleteRange(String.valueOf(failure.getMessage()));
+            }
             throw createRetryable("cannot " + action + ": " + e.getCause());
         }
     }
 
-    /** Returns OK or NO_MATCH, and reports any failure as {@code retryable}. */
+    /** Returns OK or NO_MATCH, and reports any failure as {@link #awaitResult} does. */
     static DataResult awaitDefiniteResult(Future<DataResult> operation) throws InterruptedException {
         DataResult result = awaitResult(operation, "read or write rows");
         if (result.isFailure()) {
+            requireCompleteRange(result.reason());
             throw createRetryable(result.reason());
         }
         return result;
+    }
+
+    /** No repetition helps before {@code repair accept-loss}. The client's status is UNAVAILABLE, so only {@code reason} shows the cause. */
+    private static void requireCompleteRange(String reason) {
+        if (reason.contains(Disputes.describeRefusal(ResultCode.RESULT_CODE_INCOMPLETE_RANGE))) {
+            throw createRejected(reason);
+        }
     }
 
     private static AdminException createFailure(OutcomeStatus status, String reason) {

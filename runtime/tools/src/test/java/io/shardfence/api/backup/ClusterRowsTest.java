@@ -1,13 +1,19 @@
 package io.shardfence.api.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.api.admin.AdminException;
 import io.shardfence.client.DataResult;
+import io.shardfence.protocol.Disputes;
+import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.ResultCode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -38,5 +44,18 @@ class ClusterRowsTest {
 
         assertThat(readKeys).isEqualTo(keys);
         assertThat(pendingCounts.stream().max(Integer::compare)).contains(expectedCount);
+    }
+
+    @Test
+    void readInARangeThatHasLostRowsIsRejected() {
+        DataResult refusal = DataResult.createFailure(
+                DataResult.Status.UNAVAILABLE,
+                "shard 1 " + Disputes.describeRefusal(ResultCode.RESULT_CODE_INCOMPLETE_RANGE));
+
+        assertThatThrownBy(() -> Failures.awaitDefiniteResult(CompletableFuture.completedFuture(refusal)))
+                .isInstanceOfSatisfying(
+                        AdminException.class,
+                        failure -> assertThat(failure.getOutcome().getStatus())
+                                .isEqualTo(OutcomeStatus.OUTCOME_STATUS_REJECTED));
     }
 }
