@@ -10,6 +10,14 @@
 
 **Proposed fix.** One command that loads a lost range from both sources. It compares the backup's cut with the donor's log, waits for the donor's files, and loads only the newer source where it covers the range.
 
+**Smaller fixes that do not work.** These were reasoned through, and none was built.
+
+| Idea | Why not |
+|---|---|
+| The shard records which rows an import wrote, and the second import replaces them or is refused | The right order also imports twice, with conflicts. Take two histories that differ only in whether the backup preceded the donor's disk, with the two values swapped. The files' contents and the recipient's state are the same, and the right answers differ. So no rule within `import` is right without a time for both files. |
+| Always prefer the donor's files | The donor's survivor may have been down since before the backup. |
+| Put a time into the files | Each line of an export is a row, so a header breaks the programs that read them, and an operator chooses the name. |
+
 **The report's other parts,** by reading:
 
 - Either source brings back rows that were deleted later. Those deletes were lost with the recipient's disks, so no import can repeat them.

@@ -2,15 +2,15 @@
 
 **Found by** a model that turned the project's recorded faults into tests.
 
-**Open.**
-
 **How it shows.** The coordinators and a donor return on disks from before a move, and the recipient has later writes. Both shards' salvaged rows include the range. Imported in the order of the shards, all 48 keys get the donor's older values.
 
-**Cause.** After a rollback of the coordinators, `salvage` saves what each shard itself claims. It exits 3 and warns that a chunk may be in two files, but names neither the range nor the newer file. `import` keeps the first row of a key.
+**Cause.** After a rollback of the coordinators, `salvage` saved what each shard itself claims. It exited 3 and warned that a chunk may be in two files, but named neither the range nor the newer file. `import` keeps the first row of a key.
 
-**Proposed fix.** Read every shard's claims, and write a disputed range to a file of its own, with the map version at which its shard acquired it. Dropping the earlier claim would be wrong: a donor beside rolled-back coordinators
-can have [acknowledged later writes](known-3.md) too.
+**Fix.** `LaterClaims` asks the other shards' replicas for their map versions, and reads the claims of those that are later. Their positions are left out of the file, and printed as `outdated`. So the files are disjoint, and rows that the recipient has deleted do not return.
+The donor's rows go to `FILE.outdated`, because a donor beside rolled-back coordinators can have [acknowledged later writes](known-3.md) too. It asks also if no rollback is logged, because a recipient without a leader shows none.
 
-**Way out.** Import first the file of the shard that the chunks last moved to. Rows that were deleted there still return from the other file.
+**Tests.** `SalvageTest.onlyAShardWithAHigherMapVersionOutdatesARange`, and `ContradictingShardsTest`, which runs the command for both shards. They replace `DisputedSalvageTest`, which only imitated the command.
 
-**Test.** `DisputedSalvageTest`, expected to fail. It reads the replicas' salvage pages and merges them as `import` does, and does not run the commands. A fix within the command must move the test there.
+**Cost.** Each salvage sends one request to every replica of the cluster. A server that hangs delays it by one timeout for each 256 shards.
+
+**Limits.** A recipient that does not answer outdates nothing, and its own salvage exits 3. The order is that of the shards' map versions, which further moves under the rolled-back coordinators can reverse. Both sets of rows are still saved then.

@@ -29,4 +29,4 @@ After the three fixes it found these, in its first 700 seeds:
 A confirmation is needed only if a shard that loses a claim may have served since its rollback, or if no continued shard explains an unowned chunk. Otherwise the result equals the correction that surviving coordinators would send, which the operator has accepted.
 
 **Limits.** A prepared copy of an unowned chunk was committed as complete, even that of an aborted move. [Missed arrivals](missed-arrivals.md) has ended that, and added the donors' hints.
-The order of the shards in `--lost-nodes` uses applied map versions, which a power cut can set back, and `--trust-disks` has no order. Rolled-back coordinators can then confirm a lagging donor before they notice their rollback. It serves until `recover --coordinators` ([orders-3](../bugs/orders-3.md)), which asks for the confirmation.
+The order of the shards in `--lost-nodes` uses applied map versions, which a power cut can set back, and `--trust-disks` has no order. Rolled-back coordinators can then confirm a lagging donor before they notice their rollback. Since [orders-3](../bugs/orders-3.md) they wait up to 10 s for all reports, and suspend that donor once they notice.

@@ -5,6 +5,7 @@ import io.shardfence.api.backup.Failures;
 import io.shardfence.api.backup.FinalCheck;
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.api.salvage.CheckedReplicaReader;
+import io.shardfence.api.salvage.LaterClaims;
 import io.shardfence.api.salvage.OwnedRanges;
 import io.shardfence.api.salvage.Salvage;
 import io.shardfence.api.salvage.Salvage.ReplicaReader;
@@ -62,6 +63,8 @@ public final class SalvageCommand extends ClusterCommand {
     private Path output;
 
     private final List<String> warnings = new ArrayList<>();
+    /** The positions that this shard claims, although they have moved to another one. */
+    private List<PositionRange> outdatedRanges = List.of();
 
     @Override
     protected int runCommand(AdminClient admin) throws IOException, InterruptedException {
@@ -86,7 +89,14 @@ public final class SalvageCommand extends ClusterCommand {
         Salvage salvage;
         try {
             SalvageSources sources = probeReplicas(client, topology);
-            salvage = writeFile(sources, listRanges(admin, status, sources), () -> requireSameMap(admin, status));
+            List<PositionRange> ranges = listRanges(admin, status, sources);
+            LaterClaims laterClaims = readLaterClaims(client, topology, status, sources);
+            outdatedRanges = laterClaims.listOutdatedRanges(ranges);
+            if (!outdatedRanges.isEmpty()) {
+                writeOutdatedRows(sources);
+            }
+            salvage = writeFile(
+                    output, sources, laterClaims.listCurrentRanges(ranges), () -> requireSameMap(admin, status));
         } catch (CompletionException e) {
             throw Failures.createRetryable("cannot read on from a replica, so nothing was saved: " + e.getCause());
         }
@@ -97,10 +107,13 @@ public final class SalvageCommand extends ClusterCommand {
         tree.put("row_count", salvage.getRowCount());
         tree.put("lost_ranges", formatRanges(salvage.getLostRanges()));
         tree.put("older_ranges", formatRanges(salvage.getOlderRanges()));
+        tree.put("outdated_ranges", formatRanges(outdatedRanges));
         tree.put("warnings", warnings);
         printResult(tree, () -> describeResult(salvage, status.getMapVersion()));
-        boolean isComplete =
-                salvage.getLostRanges().isEmpty() && salvage.getOlderRanges().isEmpty() && warnings.isEmpty();
+        boolean isComplete = salvage.getLostRanges().isEmpty()
+                && salvage.getOlderRanges().isEmpty()
+                && outdatedRanges.isEmpty()
+                && warnings.isEmpty();
         return isComplete ? ExitCodes.OK : ExitCodes.REFUSED;
     }
 
@@ -150,19 +163,50 @@ public final class SalvageCommand extends ClusterCommand {
 
     private SalvageSources probeReplicas(ShardfenceClient client, Topology topology) throws InterruptedException {
         ShardInfo info = topology.getShards(shard);
+        SalvageSources sources =
+                new SalvageSources(createReaders(client, topology, info), info.getTargetReplicasCount());
+        sources.probeReplicas(Collections.min(List.of(CATCH_UP_TIMEOUT, getTimeout())));
+        warnings.addAll(sources.listWarnings());
+        return sources;
+    }
+
+    private static Map<String, ReplicaReader> createReaders(
+            ShardfenceClient client, Topology topology, ShardInfo info) {
         Map<String, ReplicaReader> readers = new LinkedHashMap<>();
         for (NodeInfo node : topology.getNodesList()) {
             if (info.getReplicasList().contains(node.getId())) {
                 readers.put(
                         node.getName(),
                         new CheckedReplicaReader(
-                                request -> client.salvageRows(topology, shard, node.getId(), request)));
+                                request -> client.salvageRows(topology, info.getId(), node.getId(), request)));
             }
         }
-        SalvageSources sources = new SalvageSources(readers, info.getTargetReplicasCount());
-        sources.probeReplicas(Collections.min(List.of(CATCH_UP_TIMEOUT, getTimeout())));
-        warnings.addAll(sources.listWarnings());
-        return sources;
+        return readers;
+    }
+
+    /** A shard without a leader shows no rollback to the coordinators, so the other shards are read even if none is logged. */
+    private LaterClaims readLaterClaims(
+            ShardfenceClient client, Topology topology, StatusReply status, SalvageSources sources)
+            throws InterruptedException {
+        List<Map<String, ReplicaReader>> readersByShard = topology.getShardsList().stream()
+                .filter(info -> info.getId() != shard)
+                .map(info -> createReaders(client, topology, info))
+                .toList();
+        return LaterClaims.readClaims(
+                readersByShard,
+                Math.max(sources.getMapVersion(), hasLoggedRollback(status) ? 0 : status.getMapVersion()));
+    }
+
+    /** These rows are kept, because this shard may have acknowledged writes to them after it had lost the move. */
+    private void writeOutdatedRows(SalvageSources sources) throws IOException, InterruptedException {
+        if (Files.exists(getOutdatedPath())) {
+            throw new IllegalArgumentException(getOutdatedPath() + " exists; delete it, or choose another --output");
+        }
+        writeFile(getOutdatedPath(), sources, outdatedRanges, () -> {});
+    }
+
+    private Path getOutdatedPath() {
+        return output.resolveSibling(output.getFileName() + ".outdated");
     }
 
     private List<PositionRange> listRanges(AdminClient admin, StatusReply status, SalvageSources sources) {
@@ -179,7 +223,7 @@ public final class SalvageCommand extends ClusterCommand {
         }
         warnings.add(
                 "the coordinator has lost committed entries, so the file has the chunks that the shard itself claims;"
-                        + " a chunk that was moving may be in two shards' files, or in none");
+                        + " a chunk that was moving may be in no shard's file, or in two if the other shard does not answer");
         return OwnedRanges.readFromReplica(sources.listReaders().get(0));
     }
 
@@ -196,10 +240,10 @@ public final class SalvageCommand extends ClusterCommand {
     }
 
     /** The file gets its name only if {@code finalCheck} throws nothing. */
-    private Salvage writeFile(SalvageSources sources, List<PositionRange> ranges, FinalCheck finalCheck)
+    private Salvage writeFile(Path path, SalvageSources sources, List<PositionRange> ranges, FinalCheck finalCheck)
             throws IOException, InterruptedException {
-        Path directory = Objects.requireNonNull(output.toAbsolutePath().getParent());
-        Path temporaryPath = Files.createTempFile(directory, output.getFileName() + ".", ".partial");
+        Path directory = Objects.requireNonNull(path.toAbsolutePath().getParent());
+        Path temporaryPath = Files.createTempFile(directory, path.getFileName() + ".", ".partial");
         temporaryPath.toFile().deleteOnExit();
         Salvage salvage;
         try (RowLineWriter writer = new RowLineWriter(Files.newOutputStream(temporaryPath))) {
@@ -210,7 +254,7 @@ public final class SalvageCommand extends ClusterCommand {
             channel.force(true);
         }
         finalCheck.run();
-        Files.move(temporaryPath, output);
+        Files.move(temporaryPath, path);
         DurableFiles.syncDirectory(directory);
         return salvage;
     }
@@ -224,6 +268,10 @@ public final class SalvageCommand extends ClusterCommand {
         formatRanges(salvage.getOlderRanges())
                 .forEach(range -> text.add(
                         "older: the positions " + range + " are from a replica that may lack their last writes"));
+        formatRanges(outdatedRanges)
+                .forEach(range -> text.add("outdated: the positions " + range
+                        + " have moved to another shard, whose file has their rows; this shard's older ones are in "
+                        + Text.escapeUnprintable(getOutdatedPath().toString())));
         warnings.forEach(warning -> text.add("warning: " + Text.escapeUnprintable(warning)));
         return text.toString();
     }

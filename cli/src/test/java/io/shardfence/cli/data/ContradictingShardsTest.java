@@ -2,13 +2,13 @@ package io.shardfence.cli.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.api.local.LocalClusterOptions;
 import io.shardfence.cli.fixture.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -28,15 +28,19 @@ class ContradictingShardsTest {
             1, 4, null, layout -> layout.setShardCount(2).setReplicaCount(2).setChunkCount(4)));
 
     @Test
-    void exportFailsAndSalvageSavesTheRowsThatTheOldShardHides(@TempDir Path volumes, @TempDir Path outputDirectory)
+    void exportFailsAndSalvageSavesOnlyTheNewerRows(@TempDir Path volumes, @TempDir Path outputDirectory)
             throws IOException, InterruptedException {
+        // The restored disks must have the initial chunks, so the balancer may not move any before they are copied.
+        cluster.runJson(0, "stop");
+        Map<String, String> rows = TestRows.createRows(50);
+        TestRows.writeRows(cluster, rows.keySet().stream().collect(Collectors.toMap(key -> key, key -> "older")));
         for (String node : RESTORED_NODES) {
             cluster.pauseNode(node);
             PathUtils.copyDirectory(cluster.getDataDirectory(node), volumes.resolve(node));
             cluster.signalNode(node, "CONT");
         }
-        Map<String, String> rows = TestRows.createRows(50);
         TestRows.writeRows(cluster, rows);
+        cluster.runJson(0, "start");
         cluster.runJson(0, "reshard", "--range", "0%..100%", "--to", "1", "--wait");
         cluster.runJson(0, "stop", "--wait-cleanup");
         RESTORED_NODES.forEach(cluster::killNode);
@@ -45,19 +49,26 @@ class ContradictingShardsTest {
             PathUtils.copyDirectory(volumes.resolve(node), cluster.getDataDirectory(node));
             cluster.getLocalCluster().startNode(node);
         }
-        try (ShardfenceClient client = TestRows.connectClient(cluster)) {
-            client.listChunks(0).join();
-            client.listChunks(1).join();
-        }
+        TestCluster.waitUntil("the rollback is logged, and shard 0 is suspended", () -> {
+            String status = cluster.runCli("status").out();
+            return status.contains("recover --coordinators") && status.contains("to confirm its chunks");
+        });
         Path output = outputDirectory.resolve("rows.jsonl");
 
-        assertThat(cluster.runJson(3, "export", "--output", output.toString(), "--timeout=5s")
-                        .toString())
-                .contains("two shards claim the positions 0000000000000000 to 7fffffffffffffff");
+        cluster.runJson(75, "export", "--output", output.toString(), "--timeout=5s");
         assertThat(outputDirectory).isEmptyDirectory();
         assertThat(cluster.runJson(3, "salvage", "--shard=1", "--output", output.toString())
                         .toString())
                 .contains("the chunks that the shard itself claims");
         assertThat(TestRows.readRowFile(output)).isEqualTo(rows);
+
+        Path donorOutput = outputDirectory.resolve("donor.jsonl");
+        assertThat(cluster.runJson(3, "salvage", "--shard=0", "--output", donorOutput.toString())
+                        .get("outdated_ranges"))
+                .hasToString("[\"0000000000000000..8000000000000000\"]");
+        assertThat(TestRows.readRowFile(donorOutput)).isEmpty();
+        assertThat(TestRows.readRowFile(outputDirectory.resolve("donor.jsonl.outdated"))
+                        .values())
+                .containsOnly("older");
     }
 }

@@ -112,10 +112,11 @@ final class CoordinatorRecovery {
         RecoveryDriver current = findDriver();
         LocalReplica replica = local.get();
         ClusterState state = replica == null ? null : replica.getState();
-        if (current == null || state == null || !state.recovery.isUnfinished()) {
+        if (current == null || state == null) {
             return;
         }
-        if (history.getId() == state.getTopology().getHistoryId()) {
+        if (state.recovery.isUnfinished()
+                && history.getId() == state.getTopology().getHistoryId()) {
             // The operator's command is the evidence that this history is in use.
             history.setVerified(true);
         }

@@ -418,8 +418,7 @@ public enum Race implements KnownRace {
             Bounds.OUTDATED_ROWS, "ServedRowsAreLatest", "A correction commits the prepared copy of an aborted move."),
     OWNED_CHUNK_IS_CURRENT(
             Bounds.OUTDATED_ROWS, "ServedRowsAreLatest", "A correction keeps the rows of a chunk that has returned."),
-    RECOVERY_IGNORES_DEPARTURES(
-            Bounds.OUTDATED_CLAIMS, "ServedRowsAreLatest", "A recovery ignores the donors' hints."),
+    RECOVERY_IGNORES_DEPARTURES(Bounds.OUTDATED_CLAIMS, "ServedRowsAreLatest", "A recovery ignores the donors' hints."),
     RECOVERY_IGNORES_LOG(
             Bounds.OUTDATED_CLAIMS, "ServedRowsAreLatest", "A recovery ignores the commits in its own log."),
     FENCE_DROPS_COPIES(

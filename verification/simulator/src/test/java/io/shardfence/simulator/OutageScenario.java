@@ -9,6 +9,7 @@ import com.google.protobuf.Message;
 import io.shardfence.client.DataResult;
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeDisk;
+import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.JobState;
@@ -88,13 +89,17 @@ abstract class OutageScenario {
         script.restartNodes(survivors);
         if (losesCoordinators) {
             script.simulation.<Message>awaitResult(callback -> script.sendRequest(lostNodes, false, callback));
-            // The first client ends if it has met the parent history.
-            for (int attempt = 0; attempt < 2; attempt++) {
-                script.runRequest(AdminRequest.newBuilder()
-                        .setRecoverCoordinators(RecoverCoordinatorsRequest.getDefaultInstance()));
-            }
+            recoverCoordinators(false);
         }
         script.recoverNodes(lostNodes);
+    }
+
+    /** Repeats the request once, because the first client ends if it has met the parent history. */
+    AdminReply recoverCoordinators(boolean acceptsDataLoss) {
+        AdminRequest.Builder request = AdminRequest.newBuilder()
+                .setRecoverCoordinators(RecoverCoordinatorsRequest.newBuilder().setAcceptDataLoss(acceptsDataLoss));
+        AdminReply firstReply = script.runRequest(request);
+        return firstReply.hasError() ? script.runRequest(request) : firstReply;
     }
 
     List<SimulatedNode> getNodes(Integer... ids) {

@@ -8,7 +8,6 @@ import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.JobState;
 import io.shardfence.protocol.wire.OutcomeStatus;
-import io.shardfence.protocol.wire.RecoverCoordinatorsRequest;
 import io.shardfence.protocol.wire.StatusQuery;
 import io.shardfence.raft.RaftOptions;
 import io.shardfence.simulator.cluster.ClusterShape;
@@ -118,13 +117,5 @@ class RecoveredOwnerTest extends OutageScenario {
         assertThat(refusal.getError().getStatus()).as("%s", refusal).isEqualTo(OutcomeStatus.OUTCOME_STATUS_REJECTED);
         assertThat(refusal.getError().getReason()).contains(ALL_POSITIONS, "--accept-data-loss");
         return server;
-    }
-
-    /** Repeats the request once, because the first client ends if it has met the parent history. */
-    private AdminReply recoverCoordinators(boolean acceptsDataLoss) {
-        AdminRequest.Builder request = AdminRequest.newBuilder()
-                .setRecoverCoordinators(RecoverCoordinatorsRequest.newBuilder().setAcceptDataLoss(acceptsDataLoss));
-        AdminReply firstReply = script.runRequest(request);
-        return firstReply.hasError() ? script.runRequest(request) : firstReply;
     }
 }

@@ -6,19 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
-import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeDisk;
-import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.wire.AdminRequest;
-import io.shardfence.protocol.wire.JobState;
 import io.shardfence.protocol.wire.StatusQuery;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.SimulatedClient;
 import io.shardfence.simulator.cluster.SimulatedNode;
 import io.shardfence.simulator.fault.NodeFaults;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -36,15 +32,32 @@ class TrustedDonorTest extends OutageScenario {
     private long lastValueBeforeMove;
 
     @Test
+    void donorIsNotConfirmedBeforeTheRecipientHasReported() {
+        restartAfterPowerCut(List.of(1, 2));
+        trustDisks(getNodes(1, 2));
+        trustDisks(listReplicas(DONOR).subList(0, 2));
+        assertThat(isDonorInDoubt()).isTrue();
+
+        trustDisks(listReplicas(RECIPIENT).subList(0, 2));
+
+        assertThat(isRollbackReported()).isTrue();
+        assertThat(readMovedValues()).allMatch(value -> value > lastValueBeforeMove);
+        // Only a shard that has served nothing since it was continued yields without a confirmation.
+        assertRecoveryServesCurrentRows(false);
+    }
+
+    @Test
     void donorServesNoStaleRowOnceTheCoordinatorsReportTheirRollback() {
         restartAfterPowerCut(List.of(1, 2));
-        trustDisksInOrder(DONOR, RECIPIENT);
+        trustDisks(getNodes(1, 2));
+        trustDisks(listReplicas(DONOR).subList(0, 2));
+        script.simulation.waitUntil("the donor is confirmed without the recipient", () -> !isDonorInDoubt());
+
+        trustDisks(listReplicas(RECIPIENT).subList(0, 2));
+
         assertThat(isRollbackReported()).isTrue();
-        cluster.getScheduler().runFor(15_000);
-
-        List<Long> values = readMovedValues();
-
-        KnownBugs.expectFailure("orders-3", () -> assertThat(values).allMatch(value -> value > lastValueBeforeMove));
+        assertThat(readMovedValues()).allMatch(value -> value > lastValueBeforeMove);
+        assertRecoveryServesCurrentRows(true);
     }
 
     @Test
@@ -97,12 +110,7 @@ class TrustedDonorTest extends OutageScenario {
     }
 
     private void moveRangeAndWriteKeys() {
-        requireOk(Commands.createReshard("job", "0%..25%", RECIPIENT));
-        requireOk(Commands.createStart("start"));
-        script.simulation.waitWhile(() -> Optional.of(script.simulation.readJob("job"))
-                .filter(job -> job.getState() != JobState.JOB_STATE_COMMITTED)
-                .map(String::valueOf));
-        requireOk(Commands.createStop("stop", "default", true));
+        moveRange("job", "0%..25%", RECIPIENT);
         MOVED_KEYS.forEach(key -> script.writeKey(key, TIMEOUT_MS));
         cluster.getScheduler().runFor(3_000);
         assertThat(readMovedValues())
@@ -114,6 +122,18 @@ class TrustedDonorTest extends OutageScenario {
     private void trustDisks(List<SimulatedNode> nodes) {
         nodes.forEach(node -> node.getProcess().defer(node.getRaftHost()::trustDisks));
         cluster.getScheduler().runFor(5_000);
+    }
+
+    private boolean isDonorInDoubt() {
+        return cluster.findShardLeader(DONOR)
+                .orElseThrow()
+                .findShardState(DONOR)
+                .doubtsOwnership();
+    }
+
+    private void assertRecoveryServesCurrentRows(boolean acceptsDataLoss) {
+        recoverCoordinators(acceptsDataLoss);
+        assertThat(readMovedValues()).hasSameSizeAs(MOVED_KEYS).allMatch(value -> value > lastValueBeforeMove);
     }
 
     private boolean isRollbackReported() {

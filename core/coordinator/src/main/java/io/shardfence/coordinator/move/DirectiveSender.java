@@ -46,6 +46,7 @@ public final class DirectiveSender {
     private final AbortConfirmations abortConfirmations;
     private final long checksumMarker;
     private final SplitPacer splitPacer;
+    private final CorrectionGate correctionGate;
     private final List<Channel> channels = new ArrayList<>();
     /** The shards for whose changed lists a stop or a user waits. */
     private final ListQueue urgentShards;
@@ -81,6 +82,7 @@ public final class DirectiveSender {
         idleShards = new ListQueue(context.reports());
         abortConfirmations = new AbortConfirmations(context, this::markChanged);
         splitPacer = new SplitPacer(context, this::markChanged);
+        correctionGate = new CorrectionGate(context, this::markChanged);
         checksumMarker = context.env().random().nextLong();
         flushTask = new DeferredTask(context.env().scheduler(), this::sendChangedLists);
     }
@@ -207,6 +209,7 @@ public final class DirectiveSender {
     /** Sends a new list if {@code report} has a doubt of ownership that the shard's last list does not answer. */
     public void answerDoubt(ShardReport report) {
         if (report.getOwnershipDoubtId() != 0
+                && !correctionGate.deferCorrection(report)
                 && report.getOwnershipDoubtId()
                         != getChannel(report.getShard())
                                 .message
@@ -271,6 +274,7 @@ public final class DirectiveSender {
 
     public void onTick() {
         splitPacer.onTick();
+        correctionGate.onTick();
         lazyShards.forEach(this::markChanged);
         long firstDelayMs = Math.max(MIN_RESEND_DELAY_MS, (long) (2 * roundTripMs));
         List<Integer> dueShards = new ArrayList<>();
@@ -375,7 +379,8 @@ public final class DirectiveSender {
                             channel.sequence,
                             checksumMarker,
                             channel.copies,
-                            abortConfirmations.getConfirmedMoveIds(shard)))
+                            abortConfirmations.getConfirmedMoveIds(shard),
+                            correctionGate.deferCorrection(context.reports().getReport(shard))))
                     .build();
             channel.builtMs = context.getNowMs();
             channel.resendCount = 0;

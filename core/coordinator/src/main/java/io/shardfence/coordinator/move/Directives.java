@@ -23,7 +23,8 @@ final class Directives {
             long sequence,
             long checksumMarker,
             Collection<TrackedCopy> copies,
-            Collection<Long> confirmedAborts) {
+            Collection<Long> confirmedAborts,
+            boolean defersCorrection) {
         Topology topology = context.state().getTopology();
         Directive.Builder directive = context.inheritedLists().getSettings().toBuilder()
                 .setShard(shard)
@@ -46,7 +47,9 @@ final class Directives {
         }
         long doubtId = context.reports().getReport(shard).getOwnershipDoubtId();
         // A receipt that the shard may have lost must first end in an abort or a commit.
-        if (doubtId != 0 && copies.stream().noneMatch(tracked -> tracked.hasUndecidedReceipt(shard))) {
+        if (doubtId != 0
+                && !defersCorrection
+                && copies.stream().noneMatch(tracked -> tracked.hasUndecidedReceipt(shard))) {
             long mapVersion = context.reports().getReport(shard).getMapVersion();
             directive.setOwnershipCorrection(createCorrection(context.state().map, shard, doubtId)
                     .addAllArrivals(context.state().arrivals.listArrivals(shard, mapVersion))

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -84,6 +85,11 @@ final class ChunkClaims {
      */
     boolean isLossAccepted() {
         return isLossAccepted;
+    }
+
+    /** Returns whether {@code shard} claims chunks that have left it. */
+    boolean isOutdated(int shard) {
+        return outdatedChunksByShard.containsKey(shard);
     }
 
     /** Returns the last departures as arrivals at the new owners, which can then tell current rows from outdated ones. */
@@ -188,7 +194,7 @@ final class ChunkClaims {
                 .flatMap(inventory -> inventory.getCopiesList().stream())
                 .filter(copy -> copy.getState() == CopyState.COPY_STATE_FROZEN)
                 .map(copy -> copy.getDirective().getMoveId())
-                .collect(Collectors.toSet());
+                .collect(Collectors.toCollection(TreeSet::new));
         RoaringBitmap servedChunks = RoaringBitmap.or(shardClaims.stream()
                 .filter(claim -> !isRolledBack(claim.shard()))
                 .map(Claim::chunks)

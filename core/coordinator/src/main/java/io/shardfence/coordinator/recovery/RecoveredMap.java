@@ -71,6 +71,18 @@ record RecoveredMap(ByteString owners, FinishRecovery finish) {
         return new Progress.Done<>(new RecoveredMap(claims.getOwners(), finish.build()));
     }
 
+    /** Returns the map version of each of {@code inventories} that claims chunks which have left its shard. They need not be of all shards. */
+    static Map<Integer, Long> findOutdatedClaims(Topology topology, Map<Integer, ShardInventory> inventories) {
+        FinishRecovery.Builder finish = FinishRecovery.newBuilder();
+        decideMoves(topology.getChunkCount(), inventories, finish);
+        ChunkClaims claims = new ChunkClaims(topology, inventories, finish.getCommittedMovesList(), List.of());
+        Map<Integer, Long> mapVersionsByShard = new LinkedHashMap<>();
+        inventories.values().stream()
+                .filter(inventory -> claims.isOutdated(inventory.getShard()))
+                .forEach(inventory -> mapVersionsByShard.put(inventory.getShard(), inventory.getMapVersion()));
+        return mapVersionsByShard;
+    }
+
     private static void mergeCounters(FinishRecovery.Builder finish, ShardInventory inventory) {
         Directive fence = inventory.getFence();
         finish.setMapVersion(Math.max(finish.getMapVersion(), inventory.getMapVersion()))

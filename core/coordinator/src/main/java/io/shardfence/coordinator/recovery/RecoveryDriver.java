@@ -6,7 +6,9 @@ import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.coordinator.state.CoordinatorRules;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.Restores;
+import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.env.Environment;
+import io.shardfence.protocol.env.VersionRange;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.BeginRecovery;
 import io.shardfence.protocol.wire.ClusterSpec;
@@ -38,6 +40,7 @@ public final class RecoveryDriver {
     private final long term;
     private @Nullable Survey survey;
     private @Nullable MapRebuilder rebuilder;
+    private @Nullable ClaimMonitor claimMonitor;
     private long lastRequestTimeMs;
     private long proposedHistoryId;
 
@@ -85,6 +88,16 @@ public final class RecoveryDriver {
         if (current != null) {
             current.advance();
         }
+        ClusterState state = appliedState.get();
+        if (current == null
+                && state != null
+                && state.isRolledBack()
+                && Topologies.getClusterVersion(state.getTopology()) >= VersionRange.VERSION_9) {
+            claimMonitor = claimMonitor == null ? new ClaimMonitor(host.env()) : claimMonitor;
+            claimMonitor.onTick(state.getTopology());
+        } else {
+            claimMonitor = null;
+        }
     }
 
     public void onMessage(int peer, RecoveryMessage message) {
@@ -92,6 +105,8 @@ public final class RecoveryDriver {
             survey.onAnswer(peer, message.getSurvey());
         } else if (message.hasInventory() && rebuilder != null) {
             rebuilder.onInventory(message.getInventory());
+        } else if (message.hasClaim() && claimMonitor != null) {
+            claimMonitor.onClaim(message.getClaim());
         }
     }
 

@@ -5,6 +5,7 @@ import io.shardfence.protocol.NodeHistory;
 import io.shardfence.protocol.Recoveries;
 import io.shardfence.protocol.Verification;
 import io.shardfence.protocol.env.Lane;
+import io.shardfence.protocol.wire.ClaimRequest;
 import io.shardfence.protocol.wire.ClusterHistory;
 import io.shardfence.protocol.wire.Directive;
 import io.shardfence.protocol.wire.HistoryStatus;
@@ -13,6 +14,8 @@ import io.shardfence.protocol.wire.ServerSurvey;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.raft.context.ShutdownTokens;
 import io.shardfence.shard.context.ServerContext;
+import io.shardfence.shard.state.HistoryFencing;
+import io.shardfence.shard.state.ShardState;
 import java.util.Map;
 import java.util.TreeMap;
 import org.slf4j.Logger;
@@ -89,7 +92,27 @@ final class RecoveryResponder {
             if (shard != null) {
                 shard.onHistoryFence(peer, message.getFence());
             }
+        } else if (message.hasClaimRequest()) {
+            answerClaimRequest(peer, message.getClaimRequest());
         }
+    }
+
+    private void answerClaimRequest(int coordinator, ClaimRequest request) {
+        ShardReplica shard = shards.find(request.getShard());
+        if (shard == null || !shard.getView().leader()) {
+            return;
+        }
+        ShardState state = shard.getState();
+        if (request.hasOutdatedMapVersion()
+                && request.getOutdatedMapVersion() == state.getMapVersion()
+                && !state.doubtsOwnership()) {
+            LOG.warn(
+                    "shard={} owns chunks that have moved to another shard, as after a start on old disks; it serves nothing until `recover --coordinators`",
+                    request.getShard());
+            shard.proposeOwnershipCheck();
+        }
+        RecoveryMessage.Builder reply = RecoveryMessage.newBuilder().setClaim(HistoryFencing.createInventory(state));
+        server.env().network().send(coordinator, Lane.BULK, Recoveries.createEnvelope(reply));
     }
 
     /** The record of the tokens that were used is lost with the coordinators. A token can outlive the start that follows the new ones. */

@@ -208,6 +208,7 @@ final class Reporter {
                 state.getIncompletePositions(server.env().scheduler().getWallTimeUs()));
         if (state.doubtsOwnership()) {
             return builder.setOwnershipDoubtId(state.getFence().getOwnershipDoubtId())
+                    .setDoubtIsCheck(state.getFence().getDoubtIsCheck())
                     .setMapVersion(state.getMapVersion());
         }
         for (Copy copy : state.getCopies().getAll()) {

@@ -367,6 +367,11 @@ final class ShardReplica implements StateMachine {
         });
     }
 
+    void proposeOwnershipCheck() {
+        long doubtId = server.env().random().nextLong() | 1;
+        proposals.proposeEntry(ShardEntry.newBuilder().setCheckOwnership(doubtId), Proposals.Listener.NONE);
+    }
+
     /** Tells {@code coordinator} whether its start is the first with that shutdown token, once that is committed. */
     void redeemToken(int coordinator, TokenRedemption request) {
         proposals.proposeEntry(ShardEntry.newBuilder().setRedeemToken(request), new Proposals.Listener() {

@@ -126,7 +126,10 @@ public final class NodeMetrics {
                 "The shards that this server leads and that refuse requests in a range which has lost rows.",
                 server.getShardViews().stream()
                         .filter(view -> view.leader()
-                                && !view.state().getIncompleteRanges().getRestrictedPositions().isEmpty())
+                                && !view.state()
+                                        .getIncompleteRanges()
+                                        .getRestrictedPositions()
+                                        .isEmpty())
                         .count());
         for (int shard : server.getRaftHost().getGroups()) {
             metrics.addGauge(

@@ -217,6 +217,22 @@ class SalvageTest {
         assertThat(salvage.getLostRanges()).containsExactly(createRange(position, position));
     }
 
+    @Test
+    void onlyAShardWithAHigherMapVersionOutdatesARange() throws Exception {
+        ReplicaReader silent = request -> CompletableFuture.failedFuture(new IllegalStateException("no answer"));
+        ReplicaReader later =
+                createReplica(createRange(100, 199), createIndexes(9, 9).setMapVersion(6));
+        ReplicaReader earlier =
+                createReplica(createRange(300, 399), createIndexes(9, 9).setMapVersion(4));
+
+        LaterClaims claims = LaterClaims.readClaims(
+                List.of(Map.of("server-1", silent, "server-2", later), Map.of("server-3", earlier)), 5);
+
+        assertThat(claims.listOutdatedRanges(List.of(ALL_POSITIONS))).containsExactly(createRange(100, 199));
+        assertThat(claims.listCurrentRanges(List.of(ALL_POSITIONS)))
+                .containsExactly(createRange(0, 99), createRange(200, -1));
+    }
+
     private static SalvagePage.Builder createBranched(long appliedIndex, long branchIndex) {
         return createIndexes(appliedIndex, appliedIndex)
                 .addBranches(RaftBranch.newBuilder().setIndex(branchIndex).setLeadershipId(1));
