@@ -38,11 +38,10 @@ Figures are of 0.7.0 or its development builds, unless they name another version
 | Coordinators | A shard without a leader blocks `recover --coordinators` until `recover --lost-nodes`. Empty coordinators lose settings, outcomes and the audit log. |
 | Coordinators | If half of the witness shards are lost for good, no stop is OK. |
 | Upgrades | At cluster version 8, a shard whose disks are all from before a move blocks `stop` until `upgrade finalize`, and no message says so. |
-| Commands | A live `export` of a range that has lost rows exits 75, although no repetition helps. The admin routes take a null `grace_ms`, `volume_snapshots` or `release_after_ms` for an absent one. |
+| Commands | A live `export` of a range that has lost rows exits 75, although no repetition helps. |
 | Backup | Between a restore and the first backup after it, `--as-of` can [select](bugs/sequel-4.md) a backup that the restore has discarded, with exit code 0. |
 | Holds | `outcome` shows a start that its client [rejected](bugs/fences-1.md) for a younger hold as OK. A start that will be refused can log a problem of a snapshot window. |
 | Backup | By reading, the guard of a backup's cut [counts](bugs/repository-2.md) the outgoing replica of a move in progress as a holder that remains. |
-| Users | Seen once each: `user rotate --password-file F` on a bind-mounted file rotates and then exits 1, without naming `F.*.pending`, which has the password. The option replaces a dangling symbolic link. |
 | Upgrades | No test fails if a new change lacks its gate. |
 | Backup | The first backup of a recreated cluster, or after a loss of all coordinators below cluster version 9, cannot notice a mount that is missing on every machine. |
 | Scale | A search of the balancer, a measurement of the disks and the last step of `status` [visit all shards](decisions/leader-at-scale.md): 5 to 40 ms with 10,000, and up to 110 in cold code. Creating such a cluster takes one turn of 0.3 s. A router has a connection to every server. |
@@ -67,7 +66,6 @@ Figures are of 0.7.0 or its development builds, unless they name another version
 | Copies | A copy [restarts](decisions/change-confirmation.md) if its recipient accepts no batch for 262,144 entries with deletes, conditional writes or transactions, and the donor's leader then changes. A throttled reshard never catches up if its holds [admit more](bugs/aging-6.md) than 5/8 of what it may send between them. |
 | Clients | Over 2 MiB of one shard's large results in flight during a failover can [end `UNKNOWN`](bugs/resp-6.md). Each replica keeps up to 4 MiB of results, [without a limit for the server](bugs/resp-3.md). A batch at every limit at once [can be `INVALID`](bugs/resp-8.md). |
 | Store | A torn page of the manifest still needs a rebuild in the [moment](decisions/manifest-tail.md) after RocksDB begins a new manifest. Table files that 0.7.0 moved keep checksums without their offset until they are compacted. |
-| Users | The HTTP route of `user remove`, and its `--json`, name no node that has missed the removal. |
 | Placement | Retired shards keep their empty replicas. Shards on the same servers still exchange chunks. |
 | Placement | By reading, a full server with 16 or more shards that rules pin can keep other full servers from shedding chunks. In one run on an overloaded machine, no move committed for 60 s until the load ended. |
 | Page | Only the latest 100 to 200 ended jobs are listed. |
