@@ -9,5 +9,5 @@
 - **Rejected.** Refusing the backup, when the last replica is most in need of one. A full backup of the cluster, which at 100 TB stops all other backups for hours.
 - **Tests.** Three in `IntactBackupTest`, `RecoveryPointTest.unconfirmedBackupIsNotTheLastOneAndItsShardsAreUploadedAgain`, `ScheduleDamageTest.unconfirmedBackupIsNoRecoveryPoint`.
 - **Cost.** One more retained backup, and a full upload of those shards. Below cluster version 9, each backup after an unconfirmed one is full.
-- **Snapshot files.** At first only `backup --output` itself reported the defect. It now leaves `shard-N.unconfirmed`, for which `verify DIR` exits 3 (`UnconfirmedSnapshotsTest`; no test has the download write that file).
+- **Snapshot files.** At first only `backup --output` itself reported the defect. It now leaves `shard-N.unconfirmed`, for which `verify DIR` exits 3 (`UnconfirmedSnapshotsTest`; the download's part was checked only on processes, with two replicas killed during it).
   A flag in the snapshot would need a new format, and the confirmation is known only after the download. A command that is killed between the two leaves no marker, and nor does a copy of the snapshots alone.
