@@ -35,19 +35,23 @@ class AbortedPreparedCopyTest extends OutageScenario {
         assertThat(countStaleRowsAfterRecovery(survivor, losesCoordinators)).isZero();
         assertThat(countMissingRows()).isPositive();
         assertThat(script.countKeysNotFound()).isZero();
+        assertThat(survivor.getDisk().getSavedRows().keySet())
+                .anyMatch(name -> name.startsWith("staged-0000000000000000"));
     }
 
+    /** The second of the copy's two chunks moves on. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void survivorCommitsThePreparedCopyOfAClosedMove(boolean losesCoordinators) {
         SimulatedNode survivor = startClusterAndSelectSurvivor();
-        prepareJobAndIsolate(survivor);
+        prepareJobAndIsolate(survivor, "0%..50%");
         cluster.getNetwork().removeFilter(DROP_RECEIPTS);
         script.simulation.waitUntil(
                 "the job has committed",
                 () -> script.simulation.readJob("first").getState() == JobState.JOB_STATE_COMMITTED);
         requireOk(Commands.createStop("stop-first", "default", true));
         powerOffWithPreparedCopy(survivor);
+        moveRange("second", "25%..50%", 0);
 
         recoverRecipient(survivor, losesCoordinators);
 
@@ -74,7 +78,7 @@ class AbortedPreparedCopyTest extends OutageScenario {
 
     /** Leaves {@code survivor} powered off, with the Prepare on its disk but not the abort. */
     private void abortJobAfterPrepare(SimulatedNode survivor) {
-        prepareJobAndIsolate(survivor);
+        prepareJobAndIsolate(survivor, RANGE);
         requireOk(Commands.createAbort("abort", "first"));
         cluster.getNetwork().removeFilter(DROP_RECEIPTS);
         requireOk(Commands.createStop("stop-first", "default", true));
@@ -83,11 +87,11 @@ class AbortedPreparedCopyTest extends OutageScenario {
     }
 
     /** The job stays undecided until {@link #DROP_RECEIPTS} is removed. */
-    private void prepareJobAndIsolate(SimulatedNode survivor) {
+    private void prepareJobAndIsolate(SimulatedNode survivor, String range) {
         isolateSurvivor =
                 (sender, receiver, lane, message) -> sender != survivor.getId() && receiver != survivor.getId();
         cluster.getNetwork().addFilter(DROP_RECEIPTS);
-        requireOk(Commands.createReshard("first", RANGE, RECIPIENT));
+        requireOk(Commands.createReshard("first", range, RECIPIENT));
         requireOk(Commands.createStart("start-first"));
         script.simulation.waitUntil("the survivor has applied the Prepare", () -> hasPreparedCopy(survivor));
         cluster.getNetwork().addFilter(isolateSurvivor);

@@ -99,7 +99,14 @@ class OutdatedRowsSeedsTest extends OutageScenario {
     private void drawLaggingNode() {
         int group = random.nextInt(2 * (SHARD_COUNT + 1));
         List<SimulatedNode> members = group < SHARD_COUNT ? listReplicas(group) : getNodes(1, 2, 3);
-        if (group <= SHARD_COUNT && members.stream().allMatch(SimulatedNode::isRunning)) {
+        // A third server that is down could leave a shard without one replica and both commit witnesses.
+        boolean mayLag = group == SHARD_COUNT
+                || (group < SHARD_COUNT
+                        && laggingNodes.stream()
+                                        .filter(node -> !node.isCoordinator())
+                                        .count()
+                                < 2);
+        if (mayLag && members.stream().allMatch(SimulatedNode::isRunning)) {
             events.add(members.get(2) + " of group " + group + " lags");
             members.get(2).getProcess().powerOff();
             laggingNodes.add(members.get(2));

@@ -51,6 +51,8 @@ class UnnamedLossTest extends OutageScenario {
 
         assertRangeIsRefused(lastValue);
         assertThat(script.countOwnedChunks()).isEqualTo(4);
+        assertThat(survivors.get(0).getDisk().getSavedRows().keySet())
+                .anyMatch(name -> name.startsWith("moved-0000000000000000"));
     }
 
     /** Writes the keys of {@link #RANGE}, and returns the last value from before. */

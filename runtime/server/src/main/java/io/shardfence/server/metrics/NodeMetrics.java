@@ -124,7 +124,7 @@ public final class NodeMetrics {
         metrics.addGauge(
                 "incomplete_shards",
                 "The shards that this server leads and that refuse requests in a range which has lost rows.",
-                server.getShardViews().stream()
+                (double) server.getShardViews().stream()
                         .filter(view -> view.leader()
                                 && !view.state()
                                         .getIncompleteRanges()
