@@ -69,7 +69,8 @@ Figures are of 0.7.0 or its development builds, unless they name another version
 | Store | A torn page of the manifest still needs a rebuild in the [moment](decisions/manifest-tail.md) after RocksDB begins a new manifest. Table files that 0.7.0 moved keep checksums without their offset until they are compacted. |
 | Placement | Retired shards keep their empty replicas. Shards on the same servers still exchange chunks. |
 | Placement | By reading, a full server with 16 or more shards that rules pin can keep other full servers from shedding chunks. In one run on an overloaded machine, no move committed for 60 s until the load ended. |
-| Page | Only the latest 100 to 200 ended jobs are listed. |
+| Page | Only the latest 100 to 200 ended jobs are listed. Under `--max-concurrent-moves 1`, ["Waiting for" is empty](bugs/page-6.md). |
+| Backup | Two live clusters with one cluster id can [share a repository](bugs/small-faults.md). |
 | Code | Three relays, two hedging clients and two histories of leaderships [remain separate](decisions/package-layers.md#what-was-not-unified). `RaftGroup` has about 730 lines. |
 | Commands | `GET /v1/node` of an empty coordinator mentions `--bootstrap` although the servers have a history. `init` does not warn that unequal zones give one server all shards. `recover --trust-disks`, `credentials reload` and a failed schedule repeat a message for each node or replica. |
 | Manual | It has about 35,000 words, against an aim of 30,000. |
