@@ -41,7 +41,6 @@ Figures are of 0.7.0 or its development builds, unless they name another version
 | Commands | A live `export` of a range that has lost rows exits 75, although no repetition helps. |
 | Backup | Between a restore and the first backup after it, `--as-of` can [select](bugs/sequel-4.md) a backup that the restore has discarded, with exit code 0. |
 | Holds | `outcome` shows a start that its client [rejected](bugs/fences-1.md) for a younger hold as OK. A start that will be refused can log a problem of a snapshot window. |
-| Backup | By reading, the guard of a backup's cut [counts](bugs/repository-2.md) the outgoing replica of a move in progress as a holder that remains. |
 | Upgrades | No test fails if a new change lacks its gate. |
 | Backup | The first backup of a recreated cluster, or after a loss of all coordinators below cluster version 9, cannot notice a mount that is missing on every machine. |
 | Scale | A search of the balancer, a measurement of the disks and the last step of `status` [visit all shards](decisions/leader-at-scale.md): 5 to 40 ms with 10,000, and up to 110 in cold code. Creating such a cluster takes one turn of 0.3 s. A router has a connection to every server. |

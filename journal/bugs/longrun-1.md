@@ -12,3 +12,10 @@ The record counts those silences, up to 20 since the last stored row. Without th
 **Tests.** `JobProgressTest.longTaskOutlastsRollingRestartsUnlessTheyNeverEnd` and `uploadThatStoresNoRowsKeepsItsCutThroughARollingRestart`. Both fail without the fix.
 
 **Cost.** None. A task still begins again on the next server.
+
+## Two more causes, found by reading
+
+- A task kept the servers with which it began, and failed once all of them had been replaced. Now a live server takes the place of one that has left the cluster. One that is only down stays, or a task that crashes its server would crash them all.
+- One error on each server, hours apart, added up to a failure. Now a failure that comes more than 5 minutes and the job's timeout after the previous one begins the count again, up to ten times, unless it is definite. So a long task that always fails near its end runs up to 15 times instead of 5.
+
+The tests are `JobProgressTest.longTaskOutlastsTheReplacementOfAllServers` and `errorsOfALongTaskAddUpUnlessTheyAreFarApartAndEnd`.

@@ -6,4 +6,4 @@
 - **Fix.** A server may have a cut until a heartbeat lacks it or the server counts as lost, and also if this coordinator has no heartbeat of it yet. Such a cut is protected. Only reachable holders count among the two that must remain, because a silent one may have crashed.
 - **Test.** `PendingCutTest.restartOfASilentHolderIsRefusedUntilAHeartbeatLacksTheCut`, which fails without the fix.
 - **Cost.** After a holder's crash, restarts and optional moves wait for a cut that is gone, until that server returns or counts as lost, or the job takes a new cut.
-- **Not fixed,** by reading: the outgoing replica of a move in progress counts as a holder that remains.
+- **A second cause,** found by reading: the outgoing replica of a move in progress counted as a holder that remains. Now only target replicas do. `PendingCutTest.outgoingReplicaOfAMoveDoesNotCountAsARemainingHolder` shows it.

@@ -37,6 +37,7 @@ final class MemorySource {
     private final long tableByteCount;
     private double failureChance;
     private long extraDelayMs;
+    private boolean suppliesDataDuringDelay;
     private boolean answersProbes = true;
 
     /** Creates rows whose keys begin with {@code keyPrefix}. A third of them have one tag, and so one position. */
@@ -87,6 +88,16 @@ final class MemorySource {
         extraDelayMs = delayMs;
     }
 
+    /** As {@link #delayReads}, for a source that supplies some data in each second of the delay. */
+    void throttleReads(long delayMs) {
+        delayReads(delayMs);
+        suppliesDataDuringDelay = true;
+    }
+
+    void failAllReads() {
+        failureChance = 1;
+    }
+
     void endFaults() {
         failureChance = 0;
     }
@@ -115,6 +126,9 @@ final class MemorySource {
         @Override
         public void startTask(
                 LoadSource source, RepositoryAccess access, Task task, Consumer<@Nullable Failure> onEnd) {
+            for (long delayMs = 0; suppliesDataDuringDelay && delayMs < extraDelayMs; delayMs += 1_000) {
+                process.schedule(delayMs, task::recordRead);
+            }
             process.schedule(
                     Draws.drawChance(random, failureChance / 10)
                             ? HANG_MS

@@ -11,6 +11,7 @@ import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.BackupSpec;
 import io.shardfence.protocol.wire.BeginRepositoryJobCommand;
+import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.CheckLayers;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CoordinatorAction;
@@ -28,6 +29,7 @@ import io.shardfence.simulator.cluster.RuleSet;
 import io.shardfence.simulator.cluster.SimulatedCluster;
 import io.shardfence.simulator.cluster.SimulatedNode;
 import io.shardfence.simulator.workload.MemoryRepository;
+import io.shardfence.simulator.workload.NodeProvisioner;
 import io.shardfence.simulator.workload.SlowWorkers;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,6 +60,8 @@ class JobProgressTest implements SlowWorkers.Behavior {
     private RepositoryTask.KindCase failingMergeStep = RepositoryTask.KindCase.KIND_NOT_SET;
     private Predicate<JobCall> dropsCall = call -> false;
     private long uploadDurationMs = 1;
+    private long longShareDurationMs = 90_000;
+    private int remainingErrorCount;
     private boolean failsUploads;
     private long loggedClockMs;
 
@@ -88,7 +92,9 @@ class JobProgressTest implements SlowWorkers.Behavior {
         } else if (task.hasCheckLayers()) {
             startedShares.add(task.getCheckLayers());
         }
-        return new SlowWorkers.Work(task.getCheckLayers().getIndex() == 1 ? 90_000 : 1, false, false, () -> {});
+        return task.getCheckLayers().getIndex() == 1
+                ? new SlowWorkers.Work(longShareDurationMs, false, remainingErrorCount-- > 0, () -> {})
+                : new SlowWorkers.Work(1, false, false, () -> {});
     }
 
     @Override
@@ -173,6 +179,45 @@ class JobProgressTest implements SlowWorkers.Behavior {
 
         for (int count = 0; count < restartCount; count++) {
             restartServersInTurn();
+        }
+
+        assertThat(waitForJob(Job::hasEndTimeUs).hasResult()).isEqualTo(expectsResult);
+    }
+
+    @Test
+    void longTaskOutlastsTheReplacementOfAllServers() {
+        startCluster();
+        cluster.addObserver(new NodeProvisioner(cluster));
+        List<SimulatedNode> servers = cluster.getAllNodes().stream()
+                .filter(node -> !node.isCoordinator())
+                .toList();
+        longShareDurationMs = 600_000;
+        submitPrune();
+
+        for (SimulatedNode server : servers) {
+            String name = server.getInfo().getName();
+            ChangeNodeCommand.Builder change = ChangeNodeCommand.newBuilder()
+                    .setRemove(name)
+                    .setNode(server.getInfo().toBuilder().clearId().setName("new-" + name));
+            simulation.requireOutcome(Commands.createNodeChange(name, change), OutcomeStatus.OUTCOME_STATUS_OK);
+            simulation.waitUntil(name + " has left", () -> !cluster.getMembers().contains(server));
+            server.retire();
+        }
+        simulation.getScheduler().runFor(longShareDurationMs);
+
+        assertThat(waitForJob(Job::hasEndTimeUs).getFailure().getReason()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"310000, 4, true", "310000, 14, false", "90000, 4, false"})
+    void errorsOfALongTaskAddUpUnlessTheyAreFarApartAndEnd(long intervalMs, int errorCount, boolean expectsResult) {
+        startCluster();
+        longShareDurationMs = intervalMs;
+        remainingErrorCount = errorCount;
+        submitPrune();
+
+        for (int count = 0; count <= errorCount && !simulation.readJob(JOB).hasEndTimeUs(); count++) {
+            simulation.getScheduler().runFor(intervalMs);
         }
 
         assertThat(waitForJob(Job::hasEndTimeUs).hasResult()).isEqualTo(expectsResult);

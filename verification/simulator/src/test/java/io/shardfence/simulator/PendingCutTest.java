@@ -150,6 +150,23 @@ class PendingCutTest implements SlowWorkers.Behavior {
         assertThat(checkRestart(holder).getOk()).isTrue();
     }
 
+    @Test
+    void outgoingReplicaOfAMoveDoesNotCountAsARemainingHolder() {
+        List<Integer> replicas = cluster.getTopology().getShards(0).getReplicasList();
+        SimulatedNode remaining = cluster.getNode(replicas.get(1));
+        // The new replicas never become voters, so the moves stay in progress.
+        cluster.getNetwork().addFilter((sender, receiver, lane, message) -> !message.hasTransfer());
+        assertThat(checkRestart(remaining).getOk()).isTrue();
+
+        String name = cluster.getNode(replicas.get(0)).getInfo().getName();
+        simulation.requireOutcome(
+                Commands.createNodeChange(name, ChangeNodeCommand.newBuilder().setRemove(name)), OUTCOME_STATUS_OK);
+        simulation.waitUntil(
+                "the move has begun", () -> cluster.getTopology().getShards(0).getReplicasCount() > 3);
+
+        assertThat(checkRestart(remaining).getSummary()).contains("backup job backup would lose its cut");
+    }
+
     /** Pauses the job, restarts one replica of shard 0, and returns the two others. Later uploads are quick. */
     private List<SimulatedNode> leaveTwoHolders() {
         simulation.requireOutcome(

@@ -31,6 +31,8 @@ public final class PendingCuts {
             return Optional.empty();
         }
         int requiredCount = getRequiredCount(context, shard);
+        // The outgoing replica of a move in progress is about to lose its cut.
+        List<Integer> targets = context.state().getTopology().getShards(shard).getTargetReplicasList();
         return context.state().jobs.listRepositoryJobs().stream()
                 .filter(job -> findPendingCut(job.getRepositoryJob(), shard)
                         .map(cut -> replicas.stream()
@@ -39,7 +41,7 @@ public final class PendingCuts {
                         .filter(holders -> holders.size() >= requiredCount
                                 && !Collections.disjoint(holders, servers)
                                 && holders.stream()
-                                                .filter(holder -> !servers.contains(holder))
+                                                .filter(holder -> targets.contains(holder) && !servers.contains(holder))
                                                 .filter(context.liveness()::isReachable)
                                                 .count()
                                         < requiredCount)

@@ -85,6 +85,7 @@ final class LoadJobDriver implements RepositoryJobDriver {
         LoadProgress.Builder totals = LoadProgress.newBuilder();
         boolean isComplete = mayCommit;
         String problem = "";
+        String pendingWork = "";
         long stepCount = 0;
         for (int shard = 0; shard < shardCount; shard++) {
             LoadReport report = findReport(shard);
@@ -98,13 +99,16 @@ final class LoadJobDriver implements RepositoryJobDriver {
                 boolean waits =
                         context.getNowMs() - advanceTimesMs.get(shard) >= Math.min(MIN_WAIT_MS, getStallTimeoutMs());
                 problem = waits && problem.isEmpty() ? describeProblem(shard, report) : problem;
+                if (waits && pendingWork.isEmpty() && !report.getPendingWork().isEmpty()) {
+                    pendingWork = "shard " + shard + ": " + report.getPendingWork();
+                }
             }
         }
         JobProgress progress = describeProgress(totals);
         job.setProgress(progress);
         long idleMs = records.measureIdleMs(IDLE_RECORD, stepCount, hasAdvanced);
         hasAdvanced = false;
-        job.setWaitReason(problem);
+        job.setWaitReason(problem.isEmpty() ? pendingWork : problem);
         if (isComplete && spec.hasExpectedRowCount() && totals.getRowCount() != spec.getExpectedRowCount()) {
             job.failJob(Outcomes.createRejected("the shards have loaded " + totals.getRowCount()
                     + " rows, but the backup has " + spec.getExpectedRowCount()));
@@ -172,7 +176,7 @@ final class LoadJobDriver implements RepositoryJobDriver {
             }
             stepCounts.put(shard, progress.getStepCount());
         }
-        hasAdvanced |= report.getAwaitsRebuild() && context.reports().getLeaderNode(shard) != 0;
+        hasAdvanced |= report.getAdvancesBetweenSteps() && context.reports().getLeaderNode(shard) != 0;
         totals.setChunkCount(totals.getChunkCount() + progress.getChunkCount())
                 .setRowCount(totals.getRowCount() + progress.getRowCount() + report.getStagedRowCount())
                 .setByteCount(totals.getByteCount() + progress.getByteCount() + report.getStagedByteCount())

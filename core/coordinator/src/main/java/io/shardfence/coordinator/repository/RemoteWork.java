@@ -10,6 +10,7 @@ import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.WorkFailure;
 import io.shardfence.protocol.wire.WorkProgress;
 import io.shardfence.protocol.wire.WorkState;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -40,6 +41,12 @@ final class RemoteWork {
     /** Covers several rolling restarts of all servers. Work that crashes every server which runs it still fails. */
     private static final int MAX_ENDED_SILENCE_COUNT = 20;
 
+    /** Failures that are further apart than this, and than the work's timeout, are taken to have different causes. */
+    private static final long FAILURE_EXPIRY_MS = 300_000;
+
+    /** Long work that always fails near its end still fails. */
+    private static final int MAX_EXPIRY_COUNT = 10;
+
     /** When a store fails, each of thousands of records has a failure. */
     private static final int MAX_LOGGED_FAILURE_LENGTH = 512;
 
@@ -62,6 +69,8 @@ final class RemoteWork {
     private long storedRowCount;
     private long lastReplyMs;
     private long firstFailureMs;
+    private long lastFailureMs;
+    private int expiryCount;
 
     interface Listener {
         default void onProgress(WorkProgress progress) {}
@@ -69,6 +78,11 @@ final class RemoteWork {
         /** Returns whether the work is an upload whose cut {@code server} may still have. */
         default boolean mayHaveCut(int server) {
             return false;
+        }
+
+        /** Returns the servers that may take the place of one which has left the cluster. */
+        default List<Integer> listSubstitutes() {
+            return List.of();
         }
 
         void onComplete(JobReply reply);
@@ -92,16 +106,19 @@ final class RemoteWork {
         records = scope.getJob().getRecords();
         startMs = scope.getContext().getNowMs();
         WorkState state = records.startRecord(recordId).getWork();
-        servers = state.getServersCount() > 0
-                ? state.getServersList()
-                : candidates.stream()
-                        .sorted(Comparator.comparing(scope::isSilent))
-                        .toList();
+        servers = new ArrayList<>(
+                state.getServersCount() > 0
+                        ? state.getServersList()
+                        : candidates.stream()
+                                .sorted(Comparator.comparing(scope::isSilent))
+                                .toList());
         serverIndex = state.getServerIndex();
         hasAnyReply = state.getHasAnyReply();
         lastReplyMs = state.hasSilenceStartMs() ? state.getSilenceStartMs() : records.getClockMs();
         state.getFailuresList().forEach(failure -> failuresByServer.put(failure.getServer(), failure.getReply()));
         firstFailureMs = state.getFirstFailureMs();
+        lastFailureMs = state.getLastFailureMs();
+        expiryCount = state.getExpiryCount();
         storedRowCount = state.getStoredRowCount();
         hasFailed = state.getHasFailed();
         endedSilenceCount = state.getEndedSilenceCount();
@@ -210,6 +227,7 @@ final class RemoteWork {
                 storedRowCount = progress.getRowCount();
                 failuresByServer.clear();
                 endedSilenceCount = 0;
+                expiryCount = 0;
             }
             removeEndedSilences();
             saveState();
@@ -241,9 +259,18 @@ final class RemoteWork {
 
     private void recordFailure(JobReply failure) {
         long clockMs = records.getClockMs();
+        if (!failuresByServer.isEmpty()
+                && clockMs - lastFailureMs > Math.max(FAILURE_EXPIRY_MS, timeoutMs)
+                && expiryCount < MAX_EXPIRY_COUNT
+                && !failure.getBackup().getProgress().getRejected()) {
+            failuresByServer.clear();
+            expiryCount++;
+        }
         firstFailureMs = failuresByServer.isEmpty() ? clockMs : firstFailureMs;
+        lastFailureMs = clockMs;
         failuresByServer.remove(servers.get(serverIndex));
         failuresByServer.put(servers.get(serverIndex), failure);
+        replaceRemovedServers();
         serverIndex = (serverIndex + 1) % servers.size();
         lastReplyMs = clockMs;
         isSilent = true;
@@ -264,6 +291,25 @@ final class RemoteWork {
         }
     }
 
+    /** A server that is merely down is kept, or work that crashes each server which runs it would crash the whole cluster. */
+    private void replaceRemovedServers() {
+        for (int index = 0; index < servers.size(); index++) {
+            int current = servers.get(index);
+            if (scope.getContext().state().getTopology().getNodesList().stream()
+                    .anyMatch(node -> node.getId() == current)) {
+                continue;
+            }
+            List<Integer> substitutes = listener.listSubstitutes().stream()
+                    .filter(server -> !servers.contains(server))
+                    .toList();
+            if (!substitutes.isEmpty()) {
+                // The record's id spreads the items of one stage over the new servers.
+                int substitute = substitutes.get(Math.floorMod(recordId.hashCode(), substitutes.size()));
+                failuresByServer.remove(servers.set(index, substitute));
+            }
+        }
+    }
+
     private void reportFailure() {
         listener.onFailure(failuresByServer.values(), describeFailures());
     }
@@ -275,12 +321,15 @@ final class RemoteWork {
                 .setServerIndex(serverIndex)
                 .setHasAnyReply(hasAnyReply)
                 .setEndedSilenceCount(endedSilenceCount)
+                .setExpiryCount(expiryCount)
                 .setHasFailed(hasFailed);
         if (isSilent) {
             state.setSilenceStartMs(lastReplyMs);
         }
         if (!failuresByServer.isEmpty()) {
-            state.setFirstFailureMs(firstFailureMs).setStoredRowCount(storedRowCount);
+            state.setFirstFailureMs(firstFailureMs)
+                    .setLastFailureMs(lastFailureMs)
+                    .setStoredRowCount(storedRowCount);
         }
         failuresByServer.forEach((server, reply) -> state.addFailures(WorkFailure.newBuilder()
                 .setServer(server)

@@ -291,6 +291,11 @@ abstract class StagedDriver implements RepositoryJobDriver {
                 createTaskCalls(task, computeTaskId(task)),
                 new RemoteWork.Listener() {
                     @Override
+                    public List<Integer> listSubstitutes() {
+                        return listUsableServers();
+                    }
+
+                    @Override
                     public void onComplete(JobReply reply) {
                         TaskResult result = reply.getResult();
                         result.getNoticesList().forEach(job::addNotice);

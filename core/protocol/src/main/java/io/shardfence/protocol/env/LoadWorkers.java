@@ -30,6 +30,9 @@ public interface LoadWorkers {
 
     interface Task {
         void runTask(RowReader reader) throws IOException;
+
+        /** The worker's thread calls it whenever the source has supplied data, so that a slow source differs from a hung one. */
+        void recordRead();
     }
 
     interface RowReader {

@@ -74,6 +74,16 @@ public final class CopyReceiver implements StagingQueue.Listener {
         return staging.awaitsMember();
     }
 
+    /** Returns whether the members have been asked to fetch a table file whose entry is not proposed yet. */
+    public boolean isStagingTable() {
+        return staging.isStagingTable();
+    }
+
+    /** Returns whether a member has received further bytes of a table file of {@code copyId} since {@code timeMs}. */
+    public boolean hasFetchedSince(long copyId, long timeMs) {
+        return staging.hasFetchedSince(copyId, timeMs);
+    }
+
     /** Returns whether a batch with a table file would now be queued. */
     public boolean acceptsTables() {
         return !awaitsMember() && !server.store().isCongested() && !lacksSpace();

@@ -97,6 +97,12 @@ public final class ReplicaTables {
         return isLost ? TableState.TABLE_STATE_FAILED : table.state;
     }
 
+    /** Returns 0 unless a fetch of the file is running. */
+    long getReceivedByteCount(long tableId) {
+        Table table = tables.get(tableId);
+        return table == null || table.fetch == null ? 0 : table.fetch.getReceivedByteCount();
+    }
+
     boolean holdsTable(long tableId) {
         return getState(tableId) == TableState.TABLE_STATE_HELD;
     }
@@ -194,7 +200,8 @@ public final class ReplicaTables {
         TableReply.Builder reply = TableReply.newBuilder()
                 .setShard(state.getShard())
                 .setTableId(tableId)
-                .setState(getReportedState(tableId));
+                .setState(getReportedState(tableId))
+                .setReceivedByteCount(getReceivedByteCount(tableId));
         server.send(peer, Lane.DATA, Envelope.newBuilder().setTableReply(reply));
     }
 

@@ -94,6 +94,17 @@ final class StagingQueue {
                 || reports.canPrepare(copy);
     }
 
+    boolean isStagingTable() {
+        return queue.stream().anyMatch(queued -> queued.staging != null);
+    }
+
+    boolean hasFetchedSince(long copyId, long timeMs) {
+        return queue.stream()
+                .anyMatch(queued -> queued.staging != null
+                        && queued.arrival.request().getCopyId() == copyId
+                        && queued.staging.getFetchTimeMs() >= timeMs);
+    }
+
     void onTableReply(int peer, TableReply reply) {
         for (Queued queued : queue) {
             if (queued.staging != null && queued.staging.recordReply(peer, reply)) {

@@ -24,6 +24,10 @@ final class TableStaging {
     private final int donorNode;
     private final TableRequest request;
     private final Map<Integer, TableState> peerStates = new TreeMap<>();
+    /** A fetch that is repeated after a failure advances only beyond its earlier bytes. */
+    private final Map<Integer, Long> maxReceivedByteCounts = new TreeMap<>();
+
+    private long fetchTimeMs = Long.MIN_VALUE;
 
     TableStaging(
             ServerContext server, ReplicaTables tables, long appliedIndex, int senderNode, CopyRequest copyRequest) {
@@ -43,6 +47,7 @@ final class TableStaging {
     void requestFetches(List<Integer> nodes, Runnable onFetchEnd) {
         tables.fetchTable(request.toBuilder().addSources(donorNode).build(), onFetchEnd);
         int self = server.env().nodeId();
+        recordReceivedBytes(self, tables.getReceivedByteCount(request.getTable().getId()));
         TableRequest.Builder followerRequest = request.toBuilder();
         if (request.getTable().hasPacedByteCount()) {
             // Members that each waited for their own rate would burst at different times, and never hold the same file.
@@ -74,8 +79,14 @@ final class TableStaging {
         boolean matches = reply.getTableId() == request.getTable().getId();
         if (matches) {
             peerStates.put(peer, reply.getState());
+            recordReceivedBytes(peer, reply.getReceivedByteCount());
         }
         return matches;
+    }
+
+    /** Returns when a member was last seen to receive further bytes. */
+    long getFetchTimeMs() {
+        return fetchTimeMs;
     }
 
     /** Returns whether the donor could not supply the file, and must export its rows again. */
@@ -89,6 +100,13 @@ final class TableStaging {
 
     boolean isHeldBy(List<Integer> nodes) {
         return nodes.stream().allMatch(node -> getState(node) == TableState.TABLE_STATE_HELD);
+    }
+
+    private void recordReceivedBytes(int node, long byteCount) {
+        if (byteCount > maxReceivedByteCounts.getOrDefault(node, 0L)) {
+            maxReceivedByteCounts.put(node, byteCount);
+            fetchTimeMs = server.getNowMs();
+        }
     }
 
     private TableState getState(int node) {

@@ -22,6 +22,7 @@ final class BuilderSelector {
     private final Replica replica;
     private final Map<Integer, Long> avoidanceEndTimesMs = new TreeMap<>();
     private int selectionCount;
+    private long lastBuildDurationMs;
 
     BuilderSelector(ServerContext server, Replica replica) {
         this.server = server;
@@ -57,6 +58,15 @@ final class BuilderSelector {
 
     void recordFailure(int node) {
         avoidanceEndTimesMs.put(node, server.getNowMs() + AVOIDANCE_MS);
+    }
+
+    void recordBuild(long durationMs) {
+        lastBuildDurationMs = durationMs;
+    }
+
+    /** Returns how long the latest successful build took, or 0. */
+    long getLastBuildDurationMs() {
+        return lastBuildDurationMs;
     }
 
     int getServerCount() {

@@ -10,7 +10,6 @@ import io.shardfence.protocol.wire.LoadDirective;
 import io.shardfence.protocol.wire.LoadMode;
 import io.shardfence.protocol.wire.LoadReport;
 import io.shardfence.protocol.wire.LoadStep;
-import io.shardfence.protocol.wire.ReplicaState;
 import io.shardfence.protocol.wire.ShardEntry;
 import io.shardfence.raft.Replica;
 import io.shardfence.shard.context.Proposals;
@@ -35,6 +34,12 @@ public final class LoadDriver implements Proposals.Listener {
     /** The files of the later ones are built while the oldest is confirmed and committed. */
     private static final int MAX_SEGMENT_COUNT = 3;
 
+    /** Later attempts at one file count as no advance, so a job whose builds or transfers always fail midway still ends. */
+    static final int MAX_ADVANCING_ATTEMPT_COUNT = 10;
+
+    /** A report tells of the builds and transfers since the previous one, and of at least this long, because it replaces that one. */
+    private static final long ADVANCE_WINDOW_MS = 3_000;
+
     private final LoadContext server;
     private final ShardState state;
     private final Replica replica;
@@ -48,6 +53,7 @@ public final class LoadDriver implements Proposals.Listener {
     private LoadDirective load = LoadDirective.getDefaultInstance();
     private boolean hasUnappliedStep;
     private boolean isProbingCommand;
+    private long reportTimeMs = Long.MAX_VALUE;
     private String probeFailure = "";
 
     public LoadDriver(
@@ -135,13 +141,15 @@ public final class LoadDriver implements Proposals.Listener {
                     .setStagedByteCount(
                             report.getStagedByteCount() + segment.getCursor().getLoadedByteCount());
         }
+        long windowStartMs = Math.min(reportTimeMs, server.getNowMs() - ADVANCE_WINDOW_MS);
+        reportTimeMs = server.getNowMs();
         Optional<RequestedTable> rejected =
                 streamTables().filter(RequestedTable::isRejected).findFirst();
         return report.setRejected(rejected.isPresent())
                 .setProblem(rejected.map(RequestedTable::describeFailures).orElseGet(this::describeProblem))
-                .setAwaitsRebuild(replica.describeMembers().stream()
-                        .anyMatch(member -> member.getState() == ReplicaState.REPLICA_STATE_RECEIVING_SNAPSHOT
-                                && Groups.isRebuildAdvancing(member)))
+                .setAdvancesBetweenSteps(replica.describeMembers().stream().anyMatch(Groups::isRebuildAdvancing)
+                        || senders.values().stream().anyMatch(sender -> sender.hasAdvancedSince(windowStartMs)))
+                .setPendingWork(describePendingWork())
                 .build();
     }
 
@@ -240,6 +248,17 @@ public final class LoadDriver implements Proposals.Listener {
                 .filter(failures -> !failures.isEmpty())
                 .findFirst()
                 .orElse(probeFailure);
+    }
+
+    private String describePendingWork() {
+        if (!receiver.isStagingTable()) {
+            return streamTables()
+                    .flatMap(table -> table.describeBuild().stream())
+                    .findFirst()
+                    .orElse("");
+        }
+        return "its replicas fetch and ingest table files"
+                + (server.pacer().hasRateLimit() ? ", limited by --server-rate" : "");
     }
 
     private Stream<RequestedTable> streamTables() {

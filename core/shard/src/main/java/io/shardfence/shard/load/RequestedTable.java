@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,10 @@ import org.jspecify.annotations.Nullable;
 final class RequestedTable {
     private static final long REPEAT_INTERVAL_MS = 500;
     private static final long SILENCE_TIMEOUT_MS = 3_000;
-    /** A read of the source can hang for minutes. The timeout doubles with each expiry, so a slow source still advances. */
+    /**
+     * A read of the source can hang for minutes. The timeout doubles with each expiry, and is at least twice the duration of the latest
+     * build, so a slow source still advances.
+     */
     private static final long FIRST_BUILD_TIMEOUT_MS = 20_000;
 
     private static final long RETRY_DELAY_MS = 1_000;
@@ -38,6 +42,9 @@ final class RequestedTable {
     private @Nullable BuiltTable result;
     private int node;
     private long buildTimeoutMs = FIRST_BUILD_TIMEOUT_MS;
+    private int failureCount;
+    private long readCount;
+    private long readTimeMs = Long.MIN_VALUE;
     private long startTimeMs;
     private long replyTimeMs;
     private long sendTimeMs = Long.MIN_VALUE;
@@ -61,6 +68,18 @@ final class RequestedTable {
         return node;
     }
 
+    /** Returns when a build was last seen to read the source. */
+    long getReadTimeMs() {
+        return readTimeMs;
+    }
+
+    /** Returns the build that is running, if any. */
+    Optional<String> describeBuild() {
+        return node == 0 || result != null
+                ? Optional.empty()
+                : Optional.of(builders.getNodeName(node) + " reads the source");
+    }
+
     /** Returns whether no server that was asked could read the rows, and most of them found the source damaged. */
     boolean isRejected() {
         return rejected && result == null;
@@ -80,11 +99,12 @@ final class RequestedTable {
 
     void advanceRequest() {
         long nowMs = server.getNowMs();
+        long timeoutMs = Math.max(buildTimeoutMs, 2 * builders.getLastBuildDurationMs());
         if (node != 0 && result == null && nowMs - replyTimeMs >= SILENCE_TIMEOUT_MS) {
             recordFailure(new LoadWorkers.Failure("no reply within " + SILENCE_TIMEOUT_MS + " ms", false));
-        } else if (node != 0 && result == null && nowMs - startTimeMs >= buildTimeoutMs) {
-            recordFailure(new LoadWorkers.Failure("no table file within " + buildTimeoutMs + " ms", false));
-            buildTimeoutMs *= 2;
+        } else if (node != 0 && result == null && nowMs - startTimeMs >= timeoutMs) {
+            recordFailure(new LoadWorkers.Failure("no table file within " + timeoutMs + " ms", false));
+            buildTimeoutMs = 2 * timeoutMs;
         }
         if (nowMs < sendTimeMs || (node == 0 && !selectNode())) {
             return;
@@ -98,8 +118,13 @@ final class RequestedTable {
             return;
         }
         replyTimeMs = server.getNowMs();
+        if (reply.getReadCount() > readCount && failureCount < LoadDriver.MAX_ADVANCING_ATTEMPT_COUNT) {
+            readCount = reply.getReadCount();
+            readTimeMs = replyTimeMs;
+        }
         if (reply.hasResult()) {
             result = reply.getResult();
+            builders.recordBuild(replyTimeMs - startTimeMs);
         } else if (reply.getBusy()) {
             releaseBuild();
         } else if (!reply.getFailure().isEmpty()) {
@@ -122,12 +147,14 @@ final class RequestedTable {
         }
         askedNodes.add(node);
         request.setBuildId(server.env().random().nextLong());
+        readCount = 0;
         startTimeMs = nowMs;
         replyTimeMs = nowMs;
         return true;
     }
 
     private void recordFailure(LoadWorkers.Failure failure) {
+        failureCount++;
         failures.put(node, failure);
         builders.recordFailure(node);
         rejected = failures.size() >= Math.min(MAX_VERDICT_COUNT, builders.getServerCount())

@@ -45,6 +45,9 @@ final class SegmentSender {
     /** Where the next piece begins, or null if the last one is planned. */
     private @Nullable RowCursor plannedEnd;
 
+    /** Since the cursor last changed. */
+    private int restartCount;
+
     private long replyTimeMs;
     private long retryTimeMs = Long.MIN_VALUE;
     private CopyReply lastRefusal = CopyReply.getDefaultInstance();
@@ -85,6 +88,13 @@ final class SegmentSender {
 
     Stream<RequestedTable> streamTables() {
         return pieces.stream().map(piece -> piece.table).filter(Objects::nonNull);
+    }
+
+    /** Returns whether a file of this segment has been read or transferred further since {@code timeMs}. */
+    boolean hasAdvancedSince(long timeMs) {
+        return restartCount < LoadDriver.MAX_ADVANCING_ATTEMPT_COUNT
+                && (receiver.hasFetchedSince(segment.getId(), timeMs)
+                        || streamTables().anyMatch(table -> table.getReadTimeMs() >= timeMs));
     }
 
     /** Returns the last refusal or report of a full disk, unless the segment has advanced since. */
@@ -144,6 +154,7 @@ final class SegmentSender {
             return;
         }
         lastRefusal = CopyReply.getDefaultInstance();
+        restartCount = 0;
         replyTimeMs = server.getNowMs();
         if (pieces.stream().noneMatch(piece -> cursor.equals(piece.sentCursor))) {
             restartAtCursor();
@@ -158,6 +169,7 @@ final class SegmentSender {
 
     private void restartAtCursor() {
         close();
+        restartCount++;
         baseCursor = segment.getCursor();
         plannedEnd =
                 baseCursor.getAwaitsConfirmation() || baseCursor.getScanComplete() ? null : baseCursor.getScanCursor();

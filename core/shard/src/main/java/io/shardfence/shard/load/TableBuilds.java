@@ -81,7 +81,7 @@ public final class TableBuilds {
         } else if (build != null) {
             build.expiryTimeMs = env.scheduler().getNowMs() + IDLE_TIMEOUT_MS;
             if (request.hasSpec()) {
-                sendReply(peer, build.reply);
+                sendReply(peer, build.reply.setReadCount(build.task.getReadCount()));
             }
         } else if (request.hasSpec()) {
             startBuild(peer, request);

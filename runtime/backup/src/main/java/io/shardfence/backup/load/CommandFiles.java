@@ -14,6 +14,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 final class CommandFiles {
     /** One poll carries at most this many bytes, which fits a client's largest message. */
     static final int MAX_POLL_BYTES = 1 << 20;
+
+    private static final int MIN_POLL_BYTES = 8 << 10;
 
     private static final long POLL_TIMEOUT_MS = 1_000;
     /** A read is offered again after this time, because the reply that carried it may be lost. */
@@ -37,13 +40,22 @@ final class CommandFiles {
     private final Map<Long, Read> reads = new LinkedHashMap<>();
     private final Map<Long, Poll> polls = new LinkedHashMap<>();
 
+    private final LongSupplier clockNs;
+
+    /**
+     * The present limit of one poll. All polls of all servers share the command's link, so it follows the time that answers take. Otherwise
+     * a slow link would deliver none within its timeout.
+     */
+    private int pollByteCount = MIN_POLL_BYTES;
+
     private record Poll(String sourceId, Consumer<List<FileRange>> onReads) {}
 
-    private static final class Read {
+    private final class Read {
         final String sourceId;
         final FileRange range;
         final CompletableFuture<FileRange> answer = new CompletableFuture<>();
-        long offerTimeNs = System.nanoTime();
+        final long startTimeNs = clockNs.getAsLong();
+        long offerTimeNs = startTimeNs;
 
         Read(String sourceId, FileRange range) {
             this.sourceId = sourceId;
@@ -51,11 +63,16 @@ final class CommandFiles {
         }
     }
 
+    CommandFiles(LongSupplier clockNs) {
+        this.clockNs = clockNs;
+    }
+
     /** {@code onReads} runs at most once, on any thread. */
     synchronized void addPoll(ServeFiles answers, Consumer<List<FileRange>> onReads) {
         for (FileRange answer : answers.getRangesList()) {
             Read read = reads.remove(answer.getReadId());
             if (read != null) {
+                adaptPollSize(answer.getData().size(), clockNs.getAsLong() - read.startTimeNs);
                 read.answer.complete(answer);
             }
         }
@@ -75,7 +92,7 @@ final class CommandFiles {
     byte @Nullable [] readRange(String sourceId, String file, long offset, int maxBytes) throws IOException {
         ByteString bytes = ByteString.EMPTY;
         while (bytes.size() < maxBytes) {
-            int length = Math.min(MAX_POLL_BYTES, maxBytes - bytes.size());
+            int length = Math.min(getPollByteCount(), maxBytes - bytes.size());
             FileRange answer = awaitAnswer(new Read(
                     sourceId,
                     FileRange.newBuilder()
@@ -118,12 +135,26 @@ final class CommandFiles {
         return read.answer.orTimeout(READ_TIMEOUT_SECONDS, TimeUnit.SECONDS).whenComplete((answer, failure) -> {
             synchronized (this) {
                 reads.remove(read.range.getReadId());
+                pollByteCount = failure == null ? pollByteCount : MIN_POLL_BYTES;
             }
         });
     }
 
+    private synchronized int getPollByteCount() {
+        return pollByteCount;
+    }
+
+    /** An answer that comes later than {@link #REPEAT_DELAY_NS} has been requested twice, which loads the link further. */
+    private void adaptPollSize(int answerByteCount, long durationNs) {
+        if (durationNs >= REPEAT_DELAY_NS) {
+            pollByteCount = Math.max(MIN_POLL_BYTES, pollByteCount - answerByteCount / 2);
+        } else {
+            pollByteCount = Math.min(MAX_POLL_BYTES, pollByteCount + answerByteCount / 8);
+        }
+    }
+
     private void offerReads() {
-        long nowNs = System.nanoTime();
+        long nowNs = clockNs.getAsLong();
         for (Iterator<Poll> iterator = polls.values().iterator(); iterator.hasNext(); ) {
             Poll poll = iterator.next();
             List<FileRange> offered = new ArrayList<>();
@@ -131,7 +162,7 @@ final class CommandFiles {
             for (Read read : reads.values()) {
                 if (read.sourceId.equals(poll.sourceId())
                         && nowNs - read.offerTimeNs >= 0
-                        && byteCount + read.range.getLength() <= MAX_POLL_BYTES) {
+                        && (byteCount == 0 || byteCount + read.range.getLength() <= pollByteCount)) {
                     read.offerTimeNs = nowNs + REPEAT_DELAY_NS;
                     byteCount += read.range.getLength();
                     offered.add(read.range);

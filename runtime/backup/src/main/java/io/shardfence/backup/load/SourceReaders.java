@@ -1,5 +1,6 @@
 package io.shardfence.backup.load;
 
+import com.google.protobuf.ByteString;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.backup.Failures;
 import io.shardfence.backup.repository.BackupReader;
@@ -48,7 +49,7 @@ public final class SourceReaders implements LoadWorkers {
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
             SourceReaders::createThread);
-    private final CommandFiles commandFiles = new CommandFiles();
+    private final CommandFiles commandFiles = new CommandFiles(System::nanoTime);
 
     /** The source of the latest task, unless it has failed or is idle. Only the logic thread uses it. */
     private @Nullable OpenSource current;
@@ -88,6 +89,23 @@ public final class SourceReaders implements LoadWorkers {
             if (repository != null) {
                 repository.close();
             }
+        }
+    }
+
+    /** Tells {@code task} of each row that {@code rows} supplies. */
+    private record ReportingReader(RowReader rows, Task task) implements RowReader {
+        @Override
+        public boolean readRows(long firstPosition, long lastPosition, RowVisitor visitor) throws IOException {
+            return readRows(firstPosition, ByteString.EMPTY, lastPosition, visitor);
+        }
+
+        @Override
+        public boolean readRows(long firstPosition, ByteString firstKey, long lastPosition, RowVisitor visitor)
+                throws IOException {
+            return rows.readRows(firstPosition, firstKey, lastPosition, (position, row) -> {
+                task.recordRead();
+                return visitor.visitRow(position, row);
+            });
         }
     }
 
@@ -131,7 +149,7 @@ public final class SourceReaders implements LoadWorkers {
 
     private static @Nullable Failure runTask(OpenSource opened, Task task) {
         try {
-            task.runTask(opened.getReader().createRowReader());
+            task.runTask(new ReportingReader(opened.getReader().createRowReader(), task));
             return null;
         } catch (AdminException e) {
             return new Failure(
