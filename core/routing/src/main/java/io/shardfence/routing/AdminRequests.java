@@ -11,6 +11,8 @@ import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.HistoryStatus;
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +42,9 @@ final class AdminRequests {
     private final PeerHealth health;
     private final LatencyEstimator latency = new LatencyEstimator(MIN_HEDGE_DELAY_MS);
     private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
+    /** By node, the history in which it has last announced that it is verified. */
+    private final Int2LongLinkedOpenHashMap verifiedHistoryIds = new Int2LongLinkedOpenHashMap();
+
     private List<Integer> coordinators = List.of();
     private List<Integer> servers = List.of();
     private long nextRequestId;
@@ -47,7 +52,7 @@ final class AdminRequests {
     private int pendingCount;
     private long pendingBytes;
 
-    private record Attempt(Call call, int node, long sentMs) {}
+    private record Attempt(Call call, int node, boolean isToServer, long sentMs) {}
 
     AdminRequests(Environment env, PeerHealth health) {
         this.env = env;
@@ -63,7 +68,29 @@ final class AdminRequests {
         servers = nodeIds;
     }
 
+    boolean hasServers() {
+        return !servers.isEmpty();
+    }
+
+    void onHistoryStatus(int node, HistoryStatus status) {
+        if (status.getVerified()) {
+            verifiedHistoryIds.put(node, status.getHistory().getId());
+        } else {
+            verifiedHistoryIds.remove(node);
+        }
+    }
+
     void sendRequest(AdminRequest request, long timeoutMs, Consumer<AdminReply> callback) {
+        startCall(request, false, timeoutMs, callback);
+    }
+
+    /** Sends a topology query that is not linearizable to the servers only. The reply of an unverified one has no topology. */
+    void sendToServers(AdminRequest request, long timeoutMs, Consumer<AdminReply> callback) {
+        startCall(request, true, timeoutMs, callback);
+    }
+
+    private void startCall(
+            AdminRequest request, boolean skipsCoordinators, long timeoutMs, Consumer<AdminReply> callback) {
         boolean lacksMemory =
                 pendingBytes >= MAX_PENDING_BYTES && request.getSerializedSize() > MAX_SMALL_REQUEST_BYTES;
         if (pendingCount >= MAX_PENDING_REQUESTS || lacksMemory || coordinators.isEmpty()) {
@@ -77,7 +104,7 @@ final class AdminRequests {
         pendingCount++;
         AdminRequest stamped = stampInvocation(request);
         pendingBytes += stamped.getSerializedSize();
-        new Call(stamped, timeoutMs, callback).sendAttempt();
+        new Call(stamped, skipsCoordinators, timeoutMs, callback).sendAttempt();
     }
 
     void onReply(AdminReply reply) {
@@ -113,6 +140,7 @@ final class AdminRequests {
     /** One request and all of its attempts. */
     private final class Call {
         private final AdminRequest request;
+        private final boolean skipsCoordinators;
         private final Consumer<AdminReply> callback;
         private final long deadlineMs;
         private final Cancellable deadlineTimer;
@@ -125,8 +153,9 @@ final class AdminRequests {
         private int sentCount;
         private int hedgeCount;
 
-        Call(AdminRequest request, long timeoutMs, Consumer<AdminReply> callback) {
+        Call(AdminRequest request, boolean skipsCoordinators, long timeoutMs, Consumer<AdminReply> callback) {
             this.request = request;
+            this.skipsCoordinators = skipsCoordinators;
             this.callback = callback;
             this.deadlineMs = env.scheduler().getNowMs() + timeoutMs;
             this.replyAtDeadline = createRetryableReply(request, "no coordinator replied within " + timeoutMs + " ms");
@@ -137,12 +166,13 @@ final class AdminRequests {
             long nowMs = env.scheduler().getNowMs();
             long remainingMs = deadlineMs - nowMs;
             long timeoutMs = remainingMs - Math.min(MAX_REPLY_MARGIN_MS, remainingMs / 10);
-            lastNode = isServerDue() ? chooseServer() : chooseCoordinator();
+            boolean isToServer = isServerDue();
+            lastNode = isToServer ? chooseServer() : chooseCoordinator();
             sentCount++;
             // A coordinator ignores the id of a request that it still holds, so a hedge only makes up for a lost
             // message.
             long requestId = requestIds.computeIfAbsent(lastNode, unused -> nextRequestId++);
-            attempts.putIfAbsent(requestId, new Attempt(this, lastNode, nowMs));
+            attempts.putIfAbsent(requestId, new Attempt(this, lastNode, isToServer, nowMs));
             AdminRequest.Builder attempt = request.toBuilder()
                     .setRequestId(requestId)
                     .setTimeoutMs((int) Math.max(1, Math.min(MAX_ATTEMPT_TIMEOUT_MS, timeoutMs)));
@@ -167,7 +197,10 @@ final class AdminRequests {
                     latency.addSample(
                             Math.min(MAX_HEDGE_BACKOFF_MS, env.scheduler().getNowMs() - attempt.sentMs()));
                 }
-                finishCall(reply);
+                finishCall(
+                        isTrusted(attempt, reply)
+                                ? reply
+                                : reply.toBuilder().clearTopology().build());
                 return;
             }
             if (outcome.getBlockersCount() > 0
@@ -177,6 +210,16 @@ final class AdminRequests {
             if (attempt.node() == lastNode) {
                 scheduleRetry();
             }
+        }
+
+        /**
+         * An unverified server may be of a discarded history, which the network cannot refuse before this process has a history. Only a
+         * client that is no node and reaches no coordinator takes that risk, since it may have no other source of their addresses.
+         */
+        private boolean isTrusted(Attempt attempt, AdminReply reply) {
+            return !attempt.isToServer()
+                    || (env.nodeId() == 0 && !skipsCoordinators)
+                    || (reply.getHistoryId() != 0 && reply.getHistoryId() == verifiedHistoryIds.get(attempt.node()));
         }
 
         void scheduleRetry() {
@@ -210,8 +253,7 @@ final class AdminRequests {
             return request.hasTopology()
                     && !request.getTopology().getLinearizable()
                     && !servers.isEmpty()
-                    && surplusCount >= 0
-                    && surplusCount % 2 == 0;
+                    && (skipsCoordinators || (surplusCount >= 0 && surplusCount % 2 == 0));
         }
 
         private int chooseServer() {

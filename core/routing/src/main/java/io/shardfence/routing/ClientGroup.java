@@ -56,6 +56,9 @@ public final class ClientGroup implements Endpoint {
         this.primary = primary;
         this.pollTask = new DeferredTask(env.scheduler(), this::awaitPoll);
         this.nodeTopology = primary.getTopology();
+        primary.getTopologyCache()
+                .shareFetches(result ->
+                        notifyMembers(client -> client.getTopologyCache().applyFetchResult(result)));
     }
 
     /** Creates a client that is confined to {@code thread}. */
@@ -203,6 +206,8 @@ public final class ClientGroup implements Endpoint {
             client = new ClusterClient(memberEnv, primary.getTopology());
             client.setTopology(nodeTopology);
             client.joinGroup(primary, () -> memberCount, this::shareRoutePage);
+            client.getTopologyCache()
+                    .delegateFetches(() -> thread.sendToLogicThread(0, primary.getTopologyCache()::requestRefresh));
             client.enableCachedReads(thread, env.scheduler(), permitSource);
         }
 

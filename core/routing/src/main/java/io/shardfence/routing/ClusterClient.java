@@ -99,6 +99,10 @@ public final class ClusterClient implements Endpoint {
         scanCursors.shareCursors(primary.scanCursors);
     }
 
+    TopologyCache getTopologyCache() {
+        return topology;
+    }
+
     void enableCachedReads(RouterThread thread, Scheduler logicScheduler, ReadPermit.Source permitSource) {
         cachedReads = new CachedReads(env, thread, logicScheduler, permitSource, operations);
     }
@@ -123,6 +127,7 @@ public final class ClusterClient implements Endpoint {
     @Override
     public void onHistoryStatus(int peer, HistoryStatus status) {
         history.onPeerStatus(peer, status);
+        admin.onHistoryStatus(peer, status);
     }
 
     /** {@code listener} gets the reason once only the nodes of another history answer. It may run again. */

@@ -48,7 +48,7 @@ final class RouteTable {
     /** Each chunk has its owner of {@link #baseVersion} or of a later version. No hint is stored here, since no delta would undo it. */
     private ChunkOwners owners = new ChunkOwners(1);
 
-    /** These override {@link #owners} until the next page that covers them. */
+    /** These override {@link #owners} until the next page that covers them and is not outdated. */
     private ChunkOwners hints = new ChunkOwners(1);
 
     private long baseVersion = NO_VERSION;
@@ -177,7 +177,7 @@ final class RouteTable {
                 || page.getChunkCount() != space.chunkCount()
                 || query.getChunks().getStart() != refreshCursor
                 || (query.hasAfterMapVersion() && query.getAfterMapVersion() > baseVersion)
-                || page.getMapVersion() < baseVersion) {
+                || isOutdated(page)) {
             return space.chunkCount() != formerChunkCount;
         }
         env.tracer().hitProbe(ClientProbe.ROUTE_PAGE_INSTALLED);
@@ -199,6 +199,14 @@ final class RouteTable {
             refreshCursor = 0;
         }
         return true;
+    }
+
+    /**
+     * A page of {@link #baseVersion} changes no owner, and only deletes hints. If a shard knows a later version, the hints are newer than
+     * the page, and a coordinator without a quorum would delete them at every refresh.
+     */
+    private boolean isOutdated(RoutePage page) {
+        return page.getMapVersion() < baseVersion || (page.getMapVersion() == baseVersion && baseVersion < mapVersion);
     }
 
     private int getPresumedOwner(int chunk) {

@@ -184,6 +184,7 @@ final class ShardQueries {
                 leaders.onRefusal(query.getShard(), node, reply.getLeaderNode());
             } else if (code == ResultCode.RESULT_CODE_NOT_OWNER && query.hasScanKeys()) {
                 int ownerHint = reply.hasOwnerShard() ? reply.getOwnerShard() : RouteTable.NO_SHARD;
+                routes.observeMapVersion(reply.getMapVersion());
                 routes.observeChunkCount(reply.getChunkCount());
                 routes.onNotOwner(getScanPosition(), query.getShard(), ownerHint, attemptCount);
             }

@@ -10,11 +10,18 @@ import io.shardfence.protocol.wire.Topology;
 import io.shardfence.protocol.wire.TopologyQuery;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The newest topology that the client has seen. */
 final class TopologyCache {
     private static final long REFRESH_INTERVAL_MS = 1_000;
     private static final long REFRESH_TIMEOUT_MS = 5_000;
+    /** Between a router thread's requests to the logic thread, which applies {@link #REFRESH_INTERVAL_MS} to them. */
+    private static final long DELEGATION_INTERVAL_MS = 100;
 
     private final Environment env;
     private final AdminRequests admin;
@@ -25,13 +32,21 @@ final class TopologyCache {
     private Topology nodeTopology = Topology.getDefaultInstance();
 
     private Runnable olderReplyListener = () -> {};
+    private Consumer<FetchResult> fetchListener = result -> {};
+    private @Nullable Runnable delegatedRequest;
+    private boolean asksServers;
     private boolean refreshing;
+    private boolean isFetchingFromServer;
     private long nextRefreshMs = Long.MIN_VALUE;
+
+    /** The newest {@code topology} after a fetch, and whether the reply had an older or a conflicting one. */
+    record FetchResult(Topology topology, boolean hasOlderReply) {}
 
     TopologyCache(Environment env, AdminRequests admin, Topology seed) {
         this.env = env;
         this.admin = admin;
         this.topology = seed;
+        asksServers = env.nodeId() == 0;
         installTopology(seed);
     }
 
@@ -68,19 +83,35 @@ final class TopologyCache {
         return nodeIds.contains(node);
     }
 
+    /**
+     * Makes this the cache of a server's logic thread, which also asks the other servers, and fetches for the router threads.
+     * {@code listener} gets the outcome of each fetch.
+     */
+    void shareFetches(Consumer<FetchResult> listener) {
+        fetchListener = listener;
+        asksServers = true;
+        setContactNodes(topology);
+    }
+
+    /** Makes this the cache of a router thread, which runs {@code request} instead of fetching, and awaits {@link #applyFetchResult}. */
+    void delegateFetches(Runnable request) {
+        delegatedRequest = request;
+    }
+
     /** Fetches the topology in the background, unless that was done recently. */
     void requestRefresh() {
-        if (refreshing || env.scheduler().getNowMs() < nextRefreshMs) {
+        long nowMs = env.scheduler().getNowMs();
+        if (refreshing || nowMs < nextRefreshMs) {
+            return;
+        }
+        if (delegatedRequest != null) {
+            nextRefreshMs = nowMs + DELEGATION_INTERVAL_MS;
+            delegatedRequest.run();
             return;
         }
         refreshing = true;
         Topology known = topology;
-        AdminRequest request = AdminRequest.newBuilder()
-                .setTopology(TopologyQuery.getDefaultInstance())
-                .setKnownTopologyVersion(known.getVersion())
-                .setKnownTopologyLeadershipId(known.getLeadershipId())
-                .build();
-        admin.sendRequest(request, REFRESH_TIMEOUT_MS, reply -> {
+        admin.sendRequest(createRequest(known), REFRESH_TIMEOUT_MS, reply -> {
             refreshing = false;
             nextRefreshMs = env.scheduler().getNowMs() + REFRESH_INTERVAL_MS;
             Topology offered = reply.hasTopologyDeltas()
@@ -91,12 +122,49 @@ final class TopologyCache {
                 unchangedRefreshListener.run();
             }
             setTopology(offered);
-            if ((reply.hasTopology() || reply.hasTopologyDeltas())
-                    && !offered.equals(topology)
-                    && !topology.equals(nodeTopology)) {
-                olderReplyListener.run();
+            publishFetchResult((reply.hasTopology() || reply.hasTopologyDeltas()) && !offered.equals(topology));
+            if (reply.getLeaderNode() == 0) {
+                fetchFromServer();
             }
         });
+    }
+
+    void applyFetchResult(FetchResult result) {
+        setTopology(result.topology());
+        // A router thread can keep a lost topology that the logic thread has already given up.
+        boolean isDoubtful = result.hasOlderReply() || !result.topology().equals(topology);
+        if (isDoubtful && !topology.equals(nodeTopology)) {
+            olderReplyListener.run();
+        }
+    }
+
+    /** A node that knows no leader of the coordinators may have missed any number of changes, and cannot catch up. */
+    private void fetchFromServer() {
+        if (isFetchingFromServer || !admin.hasServers()) {
+            return;
+        }
+        isFetchingFromServer = true;
+        admin.sendToServers(createRequest(topology), REFRESH_TIMEOUT_MS, reply -> {
+            isFetchingFromServer = false;
+            if (reply.getTopology().getVersion() > topology.getVersion()) {
+                installTopology(reply.getTopology());
+                publishFetchResult(false);
+            }
+        });
+    }
+
+    private void publishFetchResult(boolean hasOlderReply) {
+        FetchResult result = new FetchResult(topology, hasOlderReply);
+        applyFetchResult(result);
+        fetchListener.accept(result);
+    }
+
+    private static AdminRequest createRequest(Topology known) {
+        return AdminRequest.newBuilder()
+                .setTopology(TopologyQuery.getDefaultInstance())
+                .setKnownTopologyVersion(known.getVersion())
+                .setKnownTopologyLeadershipId(known.getLeadershipId())
+                .build();
     }
 
     void setUnchangedRefreshListener(Runnable listener) {
@@ -123,13 +191,21 @@ final class TopologyCache {
     private void setContactNodes(Topology source) {
         List<NodeInfo> nodes = source.getNodesList();
         admin.setCoordinators(Topologies.listCoordinators(source));
-        // In a node, the network belongs to the node's own logic, whose topology may be newer.
+        if (!asksServers) {
+            return;
+        }
+        admin.setServers(nodes.stream()
+                .filter(node -> node.getRole() == NodeRole.NODE_ROLE_SERVER)
+                .map(NodeInfo::getId)
+                .filter(node -> node != env.nodeId() && !source.getLostNodesList().contains(node))
+                .toList());
         if (env.nodeId() == 0) {
             env.network().setNodes(nodes);
-            admin.setServers(nodes.stream()
-                    .filter(node -> node.getRole() == NodeRole.NODE_ROLE_SERVER)
-                    .map(NodeInfo::getId)
-                    .toList());
+        } else if (source.getVersion() > nodeTopology.getVersion()) {
+            // The node's own logic sets the addresses of its topology, and the network keeps those that a call omits.
+            Set<Integer> knownIds = nodeTopology.getNodesList().stream().map(NodeInfo::getId).collect(Collectors.toCollection(TreeSet::new));
+            env.network()
+                    .setNodes(nodes.stream().filter(node -> !knownIds.contains(node.getId())).toList());
         }
     }
 }

@@ -42,6 +42,7 @@ final class ScriptedCluster implements Network {
             new Environment(0, scheduler, this, scheduler.createRandom(), Tracer.NONE), createTopology(1, REPLICAS));
     Consumer<Sent<Operation>> operationListener = sent -> {};
     int dataRequestCount;
+    List<NodeInfo> addressedNodes = List.of();
 
     record Sent<T>(int node, T message) {}
 
@@ -76,7 +77,9 @@ final class ScriptedCluster implements Network {
     }
 
     @Override
-    public void setNodes(List<NodeInfo> nodes) {}
+    public void setNodes(List<NodeInfo> nodes) {
+        addressedNodes = nodes;
+    }
 
     void executeOperation(OperationKind kind, String key) {
         client.execute(kind, ByteString.copyFromUtf8(key), ByteString.EMPTY, TIMEOUT_MS, results::add);

@@ -33,9 +33,14 @@ public final class FakePort implements Network {
         this.process = process;
     }
 
-    /** Every endpoint gets every message, as in a real process. */
+    /** Every endpoint gets every message, as in a real process. A late one also gets the handshakes that it has missed. */
     public void addEndpoint(Endpoint endpoint) {
         endpoints.add(endpoint);
+        peerStatuses.forEach((peer, status) -> {
+            if (peer > 0) {
+                endpoint.onHistoryStatus(peer, status);
+            }
+        });
     }
 
     public Environment createEnvironment(Tracer tracer) {

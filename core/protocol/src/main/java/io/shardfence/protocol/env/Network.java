@@ -21,7 +21,7 @@ public interface Network {
         return true;
     }
 
-    /** Replaces the addresses of the nodes. */
+    /** Sets the addresses of {@code nodes}. Every other node keeps its address. */
     void setNodes(List<NodeInfo> nodes);
 
     /** From now on exchanges no message with a node for which {@link VersionRange#isCompatible} is false. */

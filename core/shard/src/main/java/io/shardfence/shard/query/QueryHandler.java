@@ -280,6 +280,7 @@ public final class QueryHandler {
             case REDIRECT -> {
                 Extent hint = state.getOwnership().findExtent(start);
                 ShardQueryReply.Builder reply = createReply(ResultCode.RESULT_CODE_NOT_OWNER)
+                        .setMapVersion(state.getMapVersion())
                         .setChunkCount(state.getSpace().chunkCount());
                 respond.accept(hint == null ? reply : reply.setOwnerShard(hint.owner()));
             }
