@@ -16,3 +16,6 @@ That server must have announced that it is verified, in the history of its reply
 **Cost.** One more request a second from each process that is refreshing while the coordinators have no leader. Its reply is empty if both sides have the same topology. A server that is stale or unverified delays the client by a second.
 
 **Tests.** `RoutingWithoutQuorumTest.clientLearnsOfAShardThatTheOnlyRunningCoordinatorHasMissed`, and `TopologyFromServersTest`.
+
+**A test that the fix exposed.** The new requests changed the seeded runs, and `TraceConformanceTest` failed for `DIRECTIVE_OMITS_MOVE`. In seed 3 the first listed move had been aborted by a stop before its directive arrived.
+The leader had by then issued the same list without the move, so the model was right to accept the altered trace. That alteration now takes the first five traces in which no move has ended by then. A first attempt looked only for `AbortMove`, which a stop does not record.

@@ -29,7 +29,13 @@ enum TraceAlteration {
     WRITE_ON_OTHER_SHARD(Kind.WRITE, (events, index) -> addToArgument(events, index, "shard", 1)),
     BATCH_WITH_GAP(Kind.COPY, (events, index) -> addToArgument(events, index, "from_cursor", 1)),
     PREPARE_AT_OTHER_POSITION(Kind.PREPARE, (events, index) -> addToArgument(events, index, "freeze_position", 1)),
-    DIRECTIVE_OMITS_MOVE(Kind.LIST_MOVE, (events, index) -> events.remove(index));
+    DIRECTIVE_OMITS_MOVE(Kind.LIST_MOVE, (events, index) -> events.remove(index)) {
+        /** Once a move has ended, which ExpectPhase records, the leader issues its copy alone, so the altered list is valid. */
+        @Override
+        boolean isFaultAfter(List<Kind> earlierKinds) {
+            return !earlierKinds.contains(Kind.EXPECT_PHASE);
+        }
+    };
 
     private final Kind kind;
 
@@ -43,11 +49,17 @@ enum TraceAlteration {
 
     /** Returns false if {@code events} has no event to alter. */
     boolean applyTo(List<TraceEvent> events) {
-        int index = events.stream().map(TraceEvent::kind).toList().indexOf(kind);
-        if (index >= 0) {
-            change.accept(events, index);
+        List<Kind> kinds = events.stream().map(TraceEvent::kind).toList();
+        int index = kinds.indexOf(kind);
+        if (index < 0 || !isFaultAfter(kinds.subList(0, index))) {
+            return false;
         }
-        return index >= 0;
+        change.accept(events, index);
+        return true;
+    }
+
+    boolean isFaultAfter(List<Kind> earlierKinds) {
+        return true;
     }
 
     private static void addToArgument(List<TraceEvent> events, int index, String name, int delta) {
