@@ -10,6 +10,16 @@ def get_reply_prefix(reply: Any) -> Any:
     return reply.message.split()[0] if isinstance(reply, ErrorReply) else reply
 
 
+def get_verdict(session: Session, connection: RespConnection, command: tuple[str, ...]) -> Any:
+    """Repeats a SET that has timed out, which neither accepts nor refuses it. On cold, busy nodes one of 1 MiB can."""
+
+    def try_command() -> list[Any] | None:
+        prefix = get_reply_prefix(connection.execute_command(*command))
+        return None if command[0] == "SET" and prefix in ("UNAVAILABLE", "UNKNOWN") else [prefix]
+
+    return session.wait_until(f"a definite reply to {command[0]}", try_command)[0]
+
+
 def probe_refusals(session: Session) -> None:
     """Needs every node to be reachable, so only local scenarios call it."""
     cluster, add_expectation = session.cluster, session.record.add_expectation
@@ -27,7 +37,7 @@ def probe_refusals(session: Session) -> None:
         ("limits", "an unsupported command", ("APPEND", key, "1"), "ERR"),
         ("limits", "DEL of the largest key", ("DEL", key), 1),
     ]:
-        add_expectation(promise, description, get_reply_prefix(connection.execute_command(*command)), expected)
+        add_expectation(promise, description, get_verdict(session, connection, command), expected)
     connection.close()
     stop_id = session.create_id("refused")
     for promise, description, body, token, code in [

@@ -197,15 +197,20 @@ final class TopologyCache {
         admin.setServers(nodes.stream()
                 .filter(node -> node.getRole() == NodeRole.NODE_ROLE_SERVER)
                 .map(NodeInfo::getId)
-                .filter(node -> node != env.nodeId() && !source.getLostNodesList().contains(node))
+                .filter(node ->
+                        node != env.nodeId() && !source.getLostNodesList().contains(node))
                 .toList());
         if (env.nodeId() == 0) {
             env.network().setNodes(nodes);
         } else if (source.getVersion() > nodeTopology.getVersion()) {
             // The node's own logic sets the addresses of its topology, and the network keeps those that a call omits.
-            Set<Integer> knownIds = nodeTopology.getNodesList().stream().map(NodeInfo::getId).collect(Collectors.toCollection(TreeSet::new));
+            Set<Integer> knownIds = nodeTopology.getNodesList().stream()
+                    .map(NodeInfo::getId)
+                    .collect(Collectors.toCollection(TreeSet::new));
             env.network()
-                    .setNodes(nodes.stream().filter(node -> !knownIds.contains(node.getId())).toList());
+                    .setNodes(nodes.stream()
+                            .filter(node -> !knownIds.contains(node.getId()))
+                            .toList());
         }
     }
 }

@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.checker.OperationType;
 import io.shardfence.client.DataResult;
-import io.shardfence.routing.QueryResult;
 import io.shardfence.fakes.Commands;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.AddShardsCommand;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.JobState;
 import io.shardfence.protocol.wire.RowCursor;
+import io.shardfence.routing.QueryResult;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.RuleSet;
 import io.shardfence.simulator.cluster.SimulatedClient;
@@ -52,7 +52,8 @@ class RoutingWithoutQuorumTest {
 
     @Test
     void routerThreadsLearnOfAShardThatTheirServerHasMissed() {
-        SimulatedNode server = cluster.getNode(cluster.getTopology().getShards(0).getReplicas(0));
+        SimulatedNode server =
+                cluster.getNode(cluster.getTopology().getShards(0).getReplicas(0));
         server.getProcess().crash();
         simulation.getScheduler().runFor(5_000);
         moveChunksToNewShard();
@@ -97,7 +98,9 @@ class RoutingWithoutQuorumTest {
 
     private void restartWithoutQuorum(SimulatedNode node) {
         simulation.requireOutcome(Commands.createStop("stop", "default", true), OUTCOME_STATUS_OK);
-        coordinators.stream().filter(SimulatedNode::isRunning).forEach(running -> running.getProcess().crash());
+        coordinators.stream()
+                .filter(SimulatedNode::isRunning)
+                .forEach(running -> running.getProcess().crash());
         node.start();
         simulation.getScheduler().runFor(5_000);
     }

@@ -31,16 +31,19 @@ class MovedTablesTest {
     @TempDir
     private Path directory;
 
+    /** No merge may precede the last copy: the few files that would follow it are tolerated, and never merged. */
     @Test
     void manySmallCopiesEndInAboutAsManyFilesAsTheirBytesFill() {
         int copyCount = 160;
         long copyRowCount = 50;
-        try (StoreDriver driver = new StoreDriver(directory, SmallStores::open)) {
+        try (StoreDriver driver = openWithEndlessMoves(() -> SmallStores.CAPACITY_BYTES)) {
             for (int copyId = 0; copyId < copyCount; copyId++) {
                 driver.ingestRows(StoreDriver.getCopyStorageId(copyId), 0, copyRowCount);
             }
             driver.flush();
+        }
 
+        try (StoreDriver driver = new StoreDriver(directory, SmallStores::open)) {
             driver.pollUntil(() -> driver.listTableFiles().size() <= 1.5 * copyCount * copyRowCount / FILE_ROW_COUNT);
 
             KeyRange allCopies = new KeyRange(
