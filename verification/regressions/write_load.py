@@ -2,6 +2,7 @@
 
 import itertools
 import threading
+from collections import Counter
 from collections.abc import Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -56,6 +57,7 @@ class WriteLoad:
         """Reads every acknowledged row through the router of `server`."""
         minimum_versions = dict(self.acknowledged_versions)
         rows: dict[str, str | None] = {}
+        errors: Counter[str] = Counter()
 
         def read_missing_rows() -> bool:
             keys = [key for key in minimum_versions if key not in rows]
@@ -63,12 +65,13 @@ class WriteLoad:
                 batch = keys[start : start + 500]
                 replies = self.cluster.execute_pipeline([("GET", key) for key in batch], server)
                 rows.update({key: reply for key, reply in zip(batch, replies) if not isinstance(reply, ErrorReply)})
+                errors.update(str(reply) for reply in replies if isinstance(reply, ErrorReply))
                 if batch[-1] not in rows:
                     break
             return len(rows) == len(minimum_versions)
 
         is_complete = poll_until(read_missing_rows, READ_TIMEOUT_S)
-        check_promise(is_complete, f"{server} returns errors for {len(minimum_versions) - len(rows)} rows")
+        check_promise(is_complete, f"{server} has not returned {len(minimum_versions) - len(rows)} rows: {errors}")
         self.check_rows(rows, minimum_versions, server)
 
     def check_rows(self, rows: Mapping[str, str | None], minimum_versions: Mapping[str, int], source: str) -> None:
