@@ -4,11 +4,11 @@
 
 | Fault | Fix | Test |
 |---|---|---|
-| `backup --output` refused a key file, without naming `SHARDFENCE_KEY_FILE`. | The message names it. | None |
+| `backup --output` refused a key file, without naming `SHARDFENCE_KEY_FILE`. | The message names it. | `BackupOutputKeyTest` |
 | `node add` failed with a bare `AccessDeniedException` on the lock. With an existing lock, it would have changed the cluster and then failed on the file. | It checks first that it may write to the directory, and says so. | Run once as another user. The tests run as root. |
-| `node add` with an outdated copy of the cluster file told the operator to distribute that copy. | It names the nodes that the copy lacks. It cannot add them, because the topology has no data directories. It cannot refuse, because a node that was added through HTTP is in no file. | `OutdatedClusterFileTest` |
+| `node add` with an outdated copy of the cluster file told the operator to distribute that copy. | It names the nodes that the copy lacks. It cannot add them, because the topology has no data directories. It cannot refuse, because a node that was added through HTTP is in no file. | `ClusterFileMissingNodesTest` |
 | Removed nodes fired `ShardfenceScrapeFailing`, because Prometheus keeps the last list of a source that has gone. | While the coordinators report, the rule covers only the nodes that they call alive. | `AlertRulesTest` |
-| The audit record of `snapshot` had a timeout of 2 s, whatever `--timeout` said. | It follows `--timeout` up to 10 s. The default stays, because these commands must begin soon while the coordinators are down. | None |
+| The audit record of `snapshot` had a timeout of 2 s, whatever `--timeout` said. | It follows `--timeout` up to 10 s. The default stays, because these commands must begin soon while the coordinators are down. | `LocalCommandAuditTest` |
 | A new cluster's first `status` showed an outage, and advice on old disks. | While all shards are forming it says `starting`, and omits that advice. | `FirstStatusTest` |
 | A hung disk left no line in its node's log. | The node logs the beginning and the end. | None |
 | An export replaced a file of mode 644 by one of mode 600. | The file keeps its owner, mode and ACL. | `ExportFilesTest` |
