@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.state;
 
+import io.shardfence.protocol.ObservedHolds;
 import io.shardfence.protocol.Defaults;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.Protos;
@@ -41,7 +42,7 @@ public final class ClusterState implements CoordinatorView {
     private static final int FORMAT_VERSION = 1;
     private static final long DEFAULT_REPAIR_TIMEOUT_MS = 60_000;
     private static final Command INITIAL_STOP = Command.newBuilder()
-            .setId(HoldSelection.INITIAL_STOP_ID)
+            .setId(ObservedHolds.INITIAL_STOP_ID)
             .setStop(StopCommand.newBuilder().setHold(Defaults.HOLD_NAME).setReason("the cluster was created stopped"))
             .build();
 

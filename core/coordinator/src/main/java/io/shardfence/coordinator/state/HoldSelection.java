@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.state;
 
+import io.shardfence.protocol.ObservedHolds;
 import io.shardfence.protocol.Defaults;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.Users;
@@ -13,8 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The holds that a start releases, or the {@code refusal} with which it releases none. */
 record HoldSelection(List<Hold> holds, @Nullable Outcome refusal) {
-    static final String INITIAL_STOP_ID = "initial-stop";
-
     /** {@code rejectsAmbiguous} is false only for the log entries of releases up to 0.6.2, whose results must not change. */
     static HoldSelection selectHolds(Collection<Hold> allHolds, Command command, boolean rejectsAmbiguous) {
         StartCommand start = command.getStart();
@@ -28,7 +27,7 @@ record HoldSelection(List<Hold> holds, @Nullable Outcome refusal) {
             return new HoldSelection(matching, null);
         } else if (matching.isEmpty()) {
             return createRefusal(
-                    "there is no default hold to release; if you had placed one, another start released it, and chunks may have moved",
+                    ObservedHolds.NO_DEFAULT_HOLD_REASON,
                     allHolds);
         }
         List<Hold> own = matching.stream()
@@ -36,9 +35,7 @@ record HoldSelection(List<Hold> holds, @Nullable Outcome refusal) {
                 .toList();
         List<Hold> candidates = own.isEmpty() ? matching : own;
         Hold newest = candidates.get(candidates.size() - 1);
-        boolean isInitialStop =
-                newest.getStopId().equals(INITIAL_STOP_ID) && newest.getCaller().isEmpty();
-        boolean isPermitted = !own.isEmpty() || !start.getOnlyOwn() || isInitialStop;
+        boolean isPermitted = !own.isEmpty() || !start.getOnlyOwn() || ObservedHolds.isInitialHold(newest);
         if (!rejectsAmbiguous || (candidates.size() == 1 && isPermitted)) {
             return new HoldSelection(List.of(newest), null);
         }

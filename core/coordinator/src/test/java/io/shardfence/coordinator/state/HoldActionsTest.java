@@ -10,6 +10,7 @@ import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_RETRYABLE
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.coordinator.fixture.StateScript;
+import io.shardfence.protocol.ObservedHolds;
 import io.shardfence.protocol.wire.Blocker;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CommandReply;
@@ -101,12 +102,12 @@ class HoldActionsTest {
 
     @Test
     void plainStartReleasesTheInitialStopOnlyIfThereIsNoOtherDefaultHold() {
-        script.runCommand(createStop(HoldSelection.INITIAL_STOP_ID));
+        script.runCommand(createStop(ObservedHolds.INITIAL_STOP_ID));
         placeStops("a1");
 
         assertThat(runPlainStart("first", "b").getStatus()).isEqualTo(OUTCOME_STATUS_REJECTED);
         assertThat(runPlainStart("second", "a").getReleasedList()).containsExactly("a1");
-        assertThat(runPlainStart("third", "b").getReleasedList()).containsExactly(HoldSelection.INITIAL_STOP_ID);
+        assertThat(runPlainStart("third", "b").getReleasedList()).containsExactly(ObservedHolds.INITIAL_STOP_ID);
     }
 
     @Test
