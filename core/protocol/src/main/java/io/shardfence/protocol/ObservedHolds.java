@@ -31,7 +31,8 @@ public final class ObservedHolds {
         for (Hold hold : status.getHoldsList()) {
             // A leader of release 0.7.0 reports no age.
             long ageUs = hold.hasAgeUs() ? hold.getAgeUs() : status.getTimeUs() - hold.getSinceUs();
-            if (hold.getName().equals(holdName.isEmpty() ? Defaults.HOLD_NAME : holdName) && (ageUs >= minAgeUs || isInitialHold(hold))) {
+            if (hold.getName().equals(holdName.isEmpty() ? Defaults.HOLD_NAME : holdName)
+                    && (ageUs >= minAgeUs || isInitialHold(hold))) {
                 observed.addStopIds(hold.getStopId());
             }
         }
@@ -45,23 +46,30 @@ public final class ObservedHolds {
     public static CommandReply rejectIfNoneReleased(CommandReply reply, String holdName) {
         Outcome outcome = reply.getOutcome();
         if (outcome.getReason().equals(NO_DEFAULT_HOLD_REASON) && hasRemainingHold(outcome, Defaults.HOLD_NAME)) {
-            return createRejection(reply, "no default hold is known to be older than this start, so it released none; name a stop by its id. If yours is not among the remaining holds, another start released it, and chunks may have moved");
+            return createRejection(
+                    reply,
+                    "no default hold is known to be older than this start, so it released none; name a stop by its id. If yours is not among the remaining holds, another start released it, and chunks may have moved");
         }
         if (outcome.getStatus() != OutcomeStatus.OUTCOME_STATUS_OK
                 || outcome.getReleasedCount() > 0
                 || !hasRemainingHold(outcome, holdName)) {
             return reply;
         }
-        return createRejection(reply, "no hold of that name is known to be older than this start, so it released none; name a stop by its id");
+        return createRejection(
+                reply,
+                "no hold of that name is known to be older than this start, so it released none; name a stop by its id");
     }
 
     private static boolean hasRemainingHold(Outcome outcome, String holdName) {
-        return outcome.getRemainingHoldsList().stream().anyMatch(hold -> hold.getName().equals(holdName));
+        return outcome.getRemainingHoldsList().stream()
+                .anyMatch(hold -> hold.getName().equals(holdName));
     }
 
     private static CommandReply createRejection(CommandReply reply, String reason) {
         return reply.toBuilder()
-                .setOutcome(reply.getOutcome().toBuilder().setStatus(OutcomeStatus.OUTCOME_STATUS_REJECTED).setReason(reason))
+                .setOutcome(reply.getOutcome().toBuilder()
+                        .setStatus(OutcomeStatus.OUTCOME_STATUS_REJECTED)
+                        .setReason(reason))
                 .build();
     }
 }

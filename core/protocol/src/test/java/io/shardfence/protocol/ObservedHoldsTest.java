@@ -37,11 +37,16 @@ class ObservedHoldsTest {
     @Test
     void initialHoldPrecedesEveryStartUnlessAnOperatorHasUsedItsId() {
         StatusReply.Builder status = StatusReply.newBuilder();
-        Hold.Builder hold = status.addHoldsBuilder().setName(Defaults.HOLD_NAME).setStopId(ObservedHolds.INITIAL_STOP_ID).setAgeUs(1);
+        Hold.Builder hold = status.addHoldsBuilder()
+                .setName(Defaults.HOLD_NAME)
+                .setStopId(ObservedHolds.INITIAL_STOP_ID)
+                .setAgeUs(1);
 
-        assertThat(ObservedHolds.listStopIds(status.build(), "", 50).getStopIdsList()).containsExactly(ObservedHolds.INITIAL_STOP_ID);
+        assertThat(ObservedHolds.listStopIds(status.build(), "", 50).getStopIdsList())
+                .containsExactly(ObservedHolds.INITIAL_STOP_ID);
         hold.setCaller("operator");
-        assertThat(ObservedHolds.listStopIds(status.build(), "", 50).getStopIdsList()).isEmpty();
+        assertThat(ObservedHolds.listStopIds(status.build(), "", 50).getStopIdsList())
+                .isEmpty();
     }
 
     @Test

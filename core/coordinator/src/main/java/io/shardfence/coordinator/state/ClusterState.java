@@ -1,7 +1,7 @@
 package io.shardfence.coordinator.state;
 
-import io.shardfence.protocol.ObservedHolds;
 import io.shardfence.protocol.Defaults;
+import io.shardfence.protocol.ObservedHolds;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.TokenRedemptions;

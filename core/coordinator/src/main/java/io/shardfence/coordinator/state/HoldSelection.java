@@ -1,7 +1,7 @@
 package io.shardfence.coordinator.state;
 
-import io.shardfence.protocol.ObservedHolds;
 import io.shardfence.protocol.Defaults;
+import io.shardfence.protocol.ObservedHolds;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.Users;
 import io.shardfence.protocol.wire.Command;
@@ -26,9 +26,7 @@ record HoldSelection(List<Hold> holds, @Nullable Outcome refusal) {
         } else if (!start.getHold().isEmpty() || !start.getStopId().isEmpty()) {
             return new HoldSelection(matching, null);
         } else if (matching.isEmpty()) {
-            return createRefusal(
-                    ObservedHolds.NO_DEFAULT_HOLD_REASON,
-                    allHolds);
+            return createRefusal(ObservedHolds.NO_DEFAULT_HOLD_REASON, allHolds);
         }
         List<Hold> own = matching.stream()
                 .filter(hold -> Users.isSameCaller(hold.getCaller(), command.getCaller()))
