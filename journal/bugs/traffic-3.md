@@ -19,3 +19,5 @@ Each router thread used to fetch for itself. Now the logic thread fetches for al
 **Wrong guess.** The simulated test failed although the real processes passed. The simulator creates a router on first use, so it had missed the handshakes. `FakePort` now repeats them for a late endpoint.
 
 **Tests.** `RoutingWithoutQuorumTest.routerThreadsLearnOfAShardThatTheirServerHasMissed`. `TopologyFromServersTest` checks the addresses, unverified servers, other histories and the number of requests.
+
+On processes, a server of this build in a cluster of 0.7.0 had missed three added servers and their shard, and started with its old cluster file. It served 60 of 60 rows, and a server of 0.7.0 served 25.
