@@ -37,7 +37,6 @@ Figures are of 0.7.0 or its development builds, unless they name another version
 | Volumes | Seen once under overload: reads were `UNAVAILABLE` [just after](decisions/check-0.7-volumes.md#unexplained) `restore --volumes` had exited 0. A power cut [within 2.5 s](bugs/known-58.md) of a restore that one node missed needs the command again. A sole coordinator that is restored with a cluster file which names a later one waits for that one. |
 | Coordinators | A shard without a leader blocks `recover --coordinators` until `recover --lost-nodes`. Empty coordinators lose settings, outcomes and the audit log. |
 | Coordinators | If half of the witness shards are lost for good, no stop is OK. |
-| Upgrades | At cluster version 8, a shard whose disks are all from before a move blocks `stop` until `upgrade finalize`, and no message says so. |
 | Commands | A live `export` of a range that has lost rows exits 75, although no repetition helps. |
 | Backup | Between a restore and the first backup after it, `--as-of` can [select](bugs/sequel-4.md) a backup that the restore has discarded, with exit code 0. |
 | Holds | `outcome` shows a start that its client [rejected](bugs/fences-1.md) for a younger hold as OK. A start that will be refused can log a problem of a snapshot window. |

@@ -55,8 +55,13 @@ final class LostNodesScript {
     private int commandCount;
 
     LostNodesScript(long seed, ClusterShape shape) {
+        this(seed, shape, node -> {});
+    }
+
+    LostNodesScript(long seed, ClusterShape shape, Consumer<SimulatedNode> beforeFirstStart) {
         simulation = new Simulation(seed, shape, RuleSet.PRODUCTION, 1);
         cluster = simulation.getCluster();
+        cluster.getAllNodes().forEach(beforeFirstStart);
         simulation.startCluster();
         cluster.allowRollback();
         client = cluster.startClient();

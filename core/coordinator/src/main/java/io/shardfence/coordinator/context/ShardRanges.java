@@ -27,8 +27,20 @@ public record ShardRanges(LeaderContext context) {
                 .intStream()
                 .filter(this::contradictsMap)
                 .mapToObj(shard -> "waiting for shard " + shard
-                        + ", which has lost moves, to correct its chunks by the coordinators' map")
+                        + ", which has lost moves, to correct its chunks by the coordinators' map"
+                        + describeCorrectionSteps())
                 .findFirst();
+    }
+
+    /**
+     * Returns what the operator must do about a shard that contradicts the map, as the end of a reason. It is empty from cluster version 9,
+     * in which the shard corrects itself. A stop that waits has placed its hold, which refuses the finalization.
+     */
+    public String describeCorrectionSteps() {
+        return areLossesEnforced()
+                ? ""
+                : ". No shard corrects them before the upgrade is finalized: start its replicas on their latest disks, or"
+                        + " release all holds and run `upgrade finalize`, after which its ranges that lost rows refuse requests";
     }
 
     /** Returns the reason to wait until the end of the acceptance is logged. Before that, it would apply again to disks that lack the import. */
