@@ -22,6 +22,13 @@ final class ReleasedCluster {
     }
 
     static ClusterFile extractFiles(String archiveName, Path directory) throws IOException {
+        extractArchive(archiveName, directory);
+        Path clusterFile = directory.resolve("cluster.yaml");
+        Files.writeString(clusterFile, replacePorts(Files.readString(clusterFile)));
+        return ClusterFile.load(clusterFile);
+    }
+
+    static void extractArchive(String archiveName, Path directory) throws IOException {
         try (ZipFile zip = new ZipFile("src/test/fixtures/" + archiveName)) {
             for (ZipEntry entry : Collections.list(zip.entries())) {
                 Path path = directory.resolve(entry.getName());
@@ -29,9 +36,6 @@ final class ReleasedCluster {
                 Files.copy(zip.getInputStream(entry), path);
             }
         }
-        Path clusterFile = directory.resolve("cluster.yaml");
-        Files.writeString(clusterFile, replacePorts(Files.readString(clusterFile)));
-        return ClusterFile.load(clusterFile);
     }
 
     /** Replaces the fixture's ports, which a concurrent test may use, with reserved ones. */
