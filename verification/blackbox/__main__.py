@@ -11,7 +11,6 @@ from pathlib import Path
 
 from blackbox.clients.cli import Cli
 from blackbox.clients.cluster_file import ClusterFile
-from blackbox.faults.diverged_logs import list_diverged_nodes
 from blackbox.faults.injector import Injector
 from blackbox.faults.local_cluster import LocalCluster
 from blackbox.faults.scenarios import (
@@ -22,7 +21,6 @@ from blackbox.faults.scenarios import (
     SCENARIOS,
     SERVER_COUNTS,
 )
-from blackbox.faults.store_replacements import list_unexpected_replacements
 from blackbox.record import Record, load_record, save_record
 from blackbox.recorder import Recorder
 from blackbox.report import print_report
@@ -83,10 +81,7 @@ def record_scenario(arguments: argparse.Namespace, cli: Cli, directory: Path) ->
         bulk_rate_mib_s = arguments.bulk_rate if arguments.scenario in BULK_SCENARIOS else 0
         repository = arguments.repository or str(directory / "repository")
         Recorder(session, arguments.clients, bulk_rate_mib_s, dense_row_bytes, repository).record_run(inject_faults)
-        replaced_nodes = list_unexpected_replacements(cluster.directory, cluster.allowed_replacements)
-        session.record.add_expectation("corruption", "nodes that replaced undamaged stores", replaced_nodes, [])
-        diverged_nodes = list_diverged_nodes(cluster.directory)
-        session.record.add_expectation("recovery", "nodes whose committed entries a leader lacked", diverged_nodes, [])
+        injector.check_node_logs()
         return session.record
 
 

@@ -68,6 +68,7 @@ class Backup:
     headers: list[Json]
     rows: dict[str, str]
     misplaced_keys: list[str] = field(default_factory=list)
+    is_scheduled: bool = False  # The schedule's backups run beside the operator's, and not in order with them.
 
 
 @dataclass

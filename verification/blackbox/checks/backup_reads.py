@@ -31,6 +31,7 @@ class BackupReader:
     def create_read(self, key: str) -> Operation:
         times_s, value = (self.get_cut_time_s(key), self.backup.end_s), self.backup.rows.get(key)
         client = "backup" if self.backup.headers else "repository backup"
+        client = "scheduled backup" if self.backup.is_scheduled else client
         return Operation("get", key, None, *times_s, result=value, node="backup", client=client)
 
 

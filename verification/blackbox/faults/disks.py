@@ -59,8 +59,11 @@ def replace_disk(injector: Injector, role: str, kind: str) -> None:
 
 
 def empty_disk(injector: Injector, role: str) -> None:
-    node = injector.choose_node(role)
-    with injector.record_fault(f"empty disk of a {role}", [node]):
+    empty_node_disk(injector, injector.choose_node(role))
+
+
+def empty_node_disk(injector: Injector, node: Node) -> None:
+    with injector.record_fault(f"empty disk of a {node.role}", [node]):
         injector.cluster.end_nodes([node])
         shutil.rmtree(node.data_directory)
         injector.cluster.start_node(node)

@@ -7,7 +7,9 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 from blackbox.clients.cluster_file import Node
+from blackbox.faults.diverged_logs import list_diverged_nodes
 from blackbox.faults.local_cluster import REPLICA_COUNT, LocalCluster
+from blackbox.faults.store_replacements import list_unexpected_replacements
 from blackbox.record import Fault
 from blackbox.session import LIVENESS_TIMEOUT_S, POLL_INTERVAL_S, LivenessError, Session
 
@@ -121,3 +123,10 @@ class Injector:
                 "sigterm", description, [exit_code, duration_s <= SIGTERM_LIMIT_S], [0, True]
             )
             self.cluster.start_node(node)
+
+    def check_node_logs(self) -> None:
+        cluster, record = self.cluster, self.session.record
+        replaced_nodes = list_unexpected_replacements(cluster.directory, cluster.allowed_replacements)
+        record.add_expectation("corruption", "nodes that replaced undamaged stores", replaced_nodes, [])
+        diverged_nodes = list_diverged_nodes(cluster.directory)
+        record.add_expectation("recovery", "nodes whose committed entries a leader lacked", diverged_nodes, [])

@@ -4,7 +4,7 @@ import shutil
 import time
 from pathlib import Path
 
-from blackbox.clients.cli import CliResult
+from blackbox.clients.cli import Cli, CliResult
 from blackbox.clients.cluster_file import ClusterFile
 from blackbox.clients.positions import get_chunk_index, get_position
 from blackbox.clients.resp import RespConnection
@@ -13,11 +13,13 @@ from blackbox.record import Backup
 from blackbox.session import Session
 from blackbox.workloads.keys import decode_value
 
-BACKUP_INTERVAL_S = 12.0
 MGET_KEY_COUNT = 60  # A reply holds at most 64 MiB.
 
 
 class BackupOperator:
+    interval_s = 12.0
+    max_directory_count: float = 2
+
     def __init__(self, session: Session) -> None:
         self.session = session
         self.hold = f"{session.prefix}-backup"
@@ -26,7 +28,7 @@ class BackupOperator:
     def run_round(self) -> None:
         begin_s = time.monotonic()
         self.try_backup()
-        self.session.finishing.wait(BACKUP_INTERVAL_S + min(30.0, 2 * (time.monotonic() - begin_s)))
+        self.session.finishing.wait(self.interval_s + min(30.0, 2 * (time.monotonic() - begin_s)))
 
     def try_backup(self) -> bool:
         session = self.session
@@ -39,7 +41,7 @@ class BackupOperator:
             return False
         session.record.backups.append(self.read_backup(directory, Backup(begin_s, time.monotonic(), [], {})))
         self.directories.append(directory)
-        if len(self.directories) > 2:
+        if len(self.directories) > self.max_directory_count:
             shutil.rmtree(self.directories.pop(0))
         return True
 
@@ -93,9 +95,10 @@ class BackupOperator:
     def restore_backup(self) -> None:
         self.restore_rows((str(self.directories[-1]),), self.session.record.backups[-1].rows)
 
-    def restore_rows(self, source: tuple[str, ...], expected_rows: dict[str, str]) -> None:
+    def restore_rows(self, source: tuple[str, ...], expected_rows: dict[str, str], cli: Cli | None = None) -> None:
         """Restores `source` twice into a cluster with other shard and chunk counts, and compares the rows."""
-        cli, record, target = self.session.cli, self.session.record, self.session.directory / f"{self.hold}-restored"
+        cli, record = cli or self.session.cli, self.session.record
+        target = self.session.directory / self.session.create_id("restored")
         shape = "--coordinators 1 --servers 1 --replicas 1 --shards 2 --chunks 37".split()
         cli.require_success("local", "up", "--dir", target, *shape)
         try:

@@ -16,6 +16,7 @@ class RepositoryOperator(BackupOperator):
         super().__init__(session)
         self.hold = f"{session.prefix}-repository"
         self.source = "--repository", repository
+        self.backups_by_id: dict[str, Backup] = {}
         self.unconfirmed_backup_id: str | None = None  # Of the last recorded backup.
 
     def try_backup(self) -> bool:
@@ -25,8 +26,15 @@ class RepositoryOperator(BackupOperator):
         backup = Backup(begin_s, time.monotonic(), [], {})
         if not self.accept_result(result):
             return False
-        path = session.directory / "export.jsonl"
         backup_id = (result.reply or {})["backup"]
+        self.record_backup(backup_id, backup)
+        self.unconfirmed_backup_id = backup_id if result.exit_code == 3 else None
+        return True
+
+    def record_backup(self, backup_id: str, backup: Backup) -> None:
+        """Fills the rows of `backup` from an export."""
+        session = self.session
+        path = session.directory / f"{backup_id}.jsonl"
         session.cli.require_success("export", *self.source, "--backup", backup_id, "--output", path)
         key_prefix = f'"{session.prefix}:'.encode()
         with path.open("rb", buffering=READ_BUFFER_BYTES) as lines:
@@ -37,8 +45,7 @@ class RepositoryOperator(BackupOperator):
         path.unlink()
         session.record.add_expectation("backup", "repeated keys in an export", backup.misplaced_keys[:5], [])
         session.record.repository_backups.append(backup)
-        self.unconfirmed_backup_id = backup_id if result.exit_code == 3 else None
-        return True
+        self.backups_by_id[backup_id] = backup
 
     def restore_backup(self) -> None:
         """Prunes first, which must keep every file that the newest backup needs."""

@@ -90,7 +90,14 @@ class UpgradeTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"format-4-moves.zip", "format-5-moves.zip", "format-6-moves.zip", "format-7-moves.zip", "format-8-moves.zip"})
+    @ValueSource(
+            strings = {
+                "format-4-moves.zip",
+                "format-5-moves.zip",
+                "format-6-moves.zip",
+                "format-7-moves.zip",
+                "format-8-moves.zip"
+            })
     void aClusterKilledWithMovesInFlightKeepsEveryRowAndGoesOnMoving(String archiveName) throws IOException {
         ClusterFile file = ReleasedCluster.extractFiles(archiveName, directory);
         Instant upgradeTime = Instant.now();
@@ -147,7 +154,8 @@ class UpgradeTest {
             ReleasedCluster.extractArchive("backups-0.7.0.zip", directory);
             String repository = directory.resolve("repository").toString();
             String keyFile = directory.resolve("backup.key").toString();
-            cluster.runCli("restore", "--repository", repository, "--key-file", keyFile).expectExitCode(0);
+            cluster.runCli("restore", "--repository", repository, "--key-file", keyFile)
+                    .expectExitCode(0);
             checkRows(cluster.getLocalCluster().getClusterFilePath(), "rows.tsv");
         }
     }

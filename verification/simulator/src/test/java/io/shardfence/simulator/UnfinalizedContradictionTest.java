@@ -19,7 +19,9 @@ class UnfinalizedContradictionTest {
     private static final int CHUNK_COUNT = 1_000;
 
     private final LostNodesScript script = new LostNodesScript(
-            1, ClusterShape.createStopped(3, 5, CHUNK_COUNT, 5, 4), node -> node.installRelease(new VersionRange(8, 8)));
+            1,
+            ClusterShape.createStopped(3, 5, CHUNK_COUNT, 5, 4),
+            node -> node.installRelease(new VersionRange(8, 8)));
 
     @Test
     void stopAndHealthNameTheStepsThatEndTheWait() {
@@ -44,7 +46,8 @@ class UnfinalizedContradictionTest {
         assertThat(finalizeUpgrade("under-the-hold")).isEqualTo(OutcomeStatus.OUTCOME_STATUS_REJECTED);
         sendCommand(Commands.createStart("release"));
         assertThat(finalizeUpgrade("without-a-hold")).isEqualTo(OutcomeStatus.OUTCOME_STATUS_OK);
-        assertThat(sendCommand(Commands.createStop("later")).getSafeToSnapshot()).isTrue();
+        assertThat(sendCommand(Commands.createStop("later")).getSafeToSnapshot())
+                .isTrue();
         assertThat(script.countOwnedChunks()).isEqualTo(CHUNK_COUNT);
     }
 

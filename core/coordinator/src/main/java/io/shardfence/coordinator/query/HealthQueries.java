@@ -364,9 +364,8 @@ public record HealthQueries(LeaderContext context, HealthProber prober) {
         } else if (responsiveCount < Groups.getQuorumSize(voterCount)) {
             outage = "its leader has no quorum";
         } else if (group != Groups.COORDINATOR && ranges.contradictsMap(group)) {
-            outage =
-                    "it has lost moves, as after a start on old disks, so its chunks differ from the coordinators' map"
-                            + ranges.describeCorrectionSteps();
+            outage = "it has lost moves, as after a start on old disks, so its chunks differ from the coordinators' map"
+                    + ranges.describeCorrectionSteps();
         } else if (group != Groups.COORDINATOR
                 && context.reports().getReport(group).getOwnershipDoubtId() != 0) {
             outage =
