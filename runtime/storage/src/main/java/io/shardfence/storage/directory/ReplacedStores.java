@@ -15,6 +15,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -36,9 +37,15 @@ public final class ReplacedStores {
     private final Path keptPath;
     private final Path discardedPath;
     private final Path deletingPath;
+    private final LongSupplier freeBytes;
 
     ReplacedStores(Path directory) {
+        this(directory, directory.toFile()::getUsableSpace);
+    }
+
+    ReplacedStores(Path directory, LongSupplier freeBytes) {
         this.directory = directory;
+        this.freeBytes = freeBytes;
         keptPath = directory.resolve("damaged");
         discardedPath = directory.resolve("discarded");
         deletingPath = directory.resolve("discarded.deleting");
@@ -125,7 +132,9 @@ public final class ReplacedStores {
         restoreStores(directory.resolve(RESTORE_REQUEST));
         moveStores(directory.resolve(KEEP_REQUEST), keptPath);
         moveStores(directory.resolve(DELETE_REQUEST), chooseDiscardedPath());
-        deleteDiscardedStoresIfSpaceIsShort();
+        if (replacesStores) {
+            deleteDiscardedStoresIfSpaceIsShort();
+        }
         return replacesStores;
     }
 
@@ -138,7 +147,10 @@ public final class ReplacedStores {
         return path;
     }
 
-    /** The rebuild needs the size of the stores again, and must not make the disk look full to the coordinator. */
+    /**
+     * The rebuild after a replacement needs the size of the stores again, and must not make the disk look full to the coordinator.
+     * No other start needs that space. See journal/bugs/voters-1.md.
+     */
     private void deleteDiscardedStoresIfSpaceIsShort() throws IOException {
         if (!Files.isDirectory(discardedPath)) {
             return;
@@ -147,7 +159,7 @@ public final class ReplacedStores {
         try (Stream<Path> paths = Files.walk(discardedPath)) {
             byteCount = paths.mapToLong(path -> path.toFile().length()).sum();
         }
-        if (directory.toFile().getUsableSpace() < 2 * byteCount) {
+        if (freeBytes.getAsLong() < 2 * byteCount) {
             deleteDiscardedStores();
         }
     }

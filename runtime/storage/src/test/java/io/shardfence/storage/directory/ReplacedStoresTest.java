@@ -258,6 +258,22 @@ class ReplacedStoresTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
+    void onlyAReplacementDeletesDiscardedStoresToMakeRoom(boolean replacesStores) throws IOException {
+        Path table =
+                Files.createDirectories(path.resolve("discarded/group-0-1")).resolve("000001.sst");
+        Files.write(table, new byte[1_000]);
+        ReplacedStores stores = new ReplacedStores(path, () -> 1_500);
+        if (replacesStores) {
+            stores.requestReplacement(false);
+        }
+
+        stores.completeRequests();
+
+        assertThat(Files.exists(table)).isEqualTo(!replacesStores);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
     void secondReplacementKeepsTheUncomparedStoresOfTheFirst(boolean keepsStores) throws IOException {
         moveStoresAside().discardKeptStores();
         List<Path> tables = listFiles("discarded/state", ".sst");
