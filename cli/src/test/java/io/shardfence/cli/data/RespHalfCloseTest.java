@@ -9,6 +9,7 @@ import io.shardfence.cli.fixture.TestCluster;
 import io.shardfence.config.Credentials;
 import java.io.IOException;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.List;
 import javax.net.ssl.SNIServerName;
 import javax.net.ssl.SSLParameters;
@@ -25,57 +26,77 @@ class RespHalfCloseTest {
     private static final String OK_OR_CANCELLED =
             "\\+OK|-UN.*(\\(cancelled\\)|closed the connection before the reply.*)";
 
+    /** The last command is incomplete, so it is unanswered at the close_notify however fast the router is. */
+    private static final String INCOMPLETE_SCRIPT = "SET key 1\r\nSET key 2";
+
+    /** One tick of the router. It takes only a later half-close for a client's timeout, and then cancels the writes. */
+    private static final Duration MAX_CLOSE_DELAY = Duration.ofMillis(25);
+
+    private static final int MAX_ATTEMPT_COUNT = 100;
+
     @RegisterExtension
     final TestCluster cluster =
             new TestCluster(new LocalClusterOptions(1, 1, null, layout -> layout.setReplicaCount(1)));
 
-    @Test
-    void clientThatClosesItsOutputAfterALongPipelineGetsEveryReply() {
-        // If this thread stalls before the half-close, the router takes that for a timeout and cancels the writes.
-        TestCluster.waitUntil("a pipeline whose half-close was prompt", () -> {
-            List<String> replies = runHalfClosedPipeline();
+    /** @param isPrompt the client has half-closed within MAX_CLOSE_DELAY of its last command */
+    private record ScriptResult(boolean isPrompt, String replies) {}
 
-            assertThat(replies).hasSize(COMMAND_COUNT).allMatch(reply -> reply.matches(OK_OR_CANCELLED));
-            return replies.stream().allMatch("+OK"::equals);
+    private interface ScriptAttempt {
+        ScriptResult runScript(int attemptIndex) throws IOException;
+    }
+
+    @Test
+    void clientThatClosesItsOutputAfterALongPipelineGetsEveryReply() throws IOException {
+        String command = "SET key value\r\n";
+
+        String replies = runPromptScript(attemptIndex -> {
+            try (Socket socket = openSocket()) {
+                sendText(socket, command.repeat(COMMAND_COUNT - 1));
+                ScriptResult result = finishScript(socket, command);
+                assertThat(result.replies().lines())
+                        .hasSize(COMMAND_COUNT)
+                        .allMatch(reply -> reply.matches(OK_OR_CANCELLED));
+                return result;
+            }
         });
+
+        assertThat(replies.lines().filter("+OK"::equals).count()).isEqualTo(COMMAND_COUNT);
     }
 
     @Test
     void writesThatFollowAReplyAndEndTheInputAreApplied() throws IOException {
         for (int index = 0; index < 10; index++) {
-            try (Socket socket = new Socket(
-                    cluster.getFirstServer().host(), cluster.getFirstServer().respPort())) {
-                socket.getOutputStream().write("SELECT 0\nEXISTS key\n".getBytes(US_ASCII));
-                assertThat(socket.getInputStream().readNBytes(9))
-                        .asString(US_ASCII)
-                        .isEqualTo("+OK\r\n:0\r\n");
+            String replies = runPromptScript(attemptIndex -> {
+                try (Socket socket = openSocket()) {
+                    if (attemptIndex > 0) {
+                        // The previous attempt may have had only its DEL cancelled.
+                        sendText(socket, "DEL key\n");
+                        assertThat(readText(socket, 4)).isIn(":0\r\n", ":1\r\n");
+                    }
+                    sendText(socket, "SELECT 0\nEXISTS key\n");
+                    assertThat(readText(socket, 9)).isEqualTo("+OK\r\n:0\r\n");
+                    return finishScript(socket, "SET key value\nDEL key\n");
+                }
+            });
 
-                socket.getOutputStream().write("SET key value\nDEL key\n".getBytes(US_ASCII));
-                socket.shutdownOutput();
-
-                assertThat(socket.getInputStream()).hasContent("+OK\r\n:1\r\n");
-            }
+            assertThat(replies).isEqualTo("+OK\r\n:1\r\n");
         }
     }
 
     /** The open connection and the scripts are served by different threads, if the machine has more than two cores. */
     @Test
     void scriptMayWriteAKeyWhoseLastWriteHasJustBeenAnswered() throws IOException {
-        try (Socket persistent = new Socket(
-                cluster.getFirstServer().host(), cluster.getFirstServer().respPort())) {
+        try (Socket persistent = openSocket()) {
             for (int index = 0; index < 300; index++) {
-                persistent.getOutputStream().write("SET key first\n".getBytes(US_ASCII));
-                assertThat(persistent.getInputStream().readNBytes(5))
-                        .asString(US_ASCII)
-                        .isEqualTo("+OK\r\n");
-                try (Socket script = new Socket(
-                        cluster.getFirstServer().host(),
-                        cluster.getFirstServer().respPort())) {
-                    script.getOutputStream().write("SET key second\n".getBytes(US_ASCII));
-                    script.shutdownOutput();
+                String replies = runPromptScript(attemptIndex -> {
+                    sendText(persistent, "SET key first\n");
+                    assertThat(readText(persistent, 5)).isEqualTo("+OK\r\n");
+                    try (Socket script = openSocket()) {
+                        return finishScript(script, "SET key second\n");
+                    }
+                });
 
-                    assertThat(script.getInputStream()).hasContent("+OK\r\n");
-                }
+                assertThat(replies).isEqualTo("+OK\r\n");
             }
         }
     }
@@ -95,16 +116,18 @@ class RespHalfCloseTest {
     @Test
     void tlsClientThatEndsItsOutputGetsEveryReplyOrBeforeVersion13AReset() throws IOException {
         Credentials credentials = cluster.restartWithCredentials().getCredentials();
-        try (Socket transport = new Socket(
-                cluster.getFirstServer().host(), cluster.getFirstServer().respPort())) {
-            Socket socket = sendIncompleteScript(credentials, "TLSv1.3", transport);
 
-            assertThat(socket.getInputStream())
-                    .hasContent("+OK\r\n-ERR Protocol error: the input ended inside a command");
-        }
-        try (Socket transport = new Socket(
-                cluster.getFirstServer().host(), cluster.getFirstServer().respPort())) {
-            sendIncompleteScript(credentials, "TLSv1.2", transport);
+        String replies = runPromptScript(attemptIndex -> {
+            try (Socket transport = openSocket()) {
+                return finishScript(openTlsSession(credentials, "TLSv1.3", transport), INCOMPLETE_SCRIPT);
+            }
+        });
+
+        assertThat(replies).isEqualTo("+OK\r\n-ERR Protocol error: the input ended inside a command\r\n");
+        try (Socket transport = openSocket()) {
+            Socket socket = openTlsSession(credentials, "TLSv1.2", transport);
+            sendText(socket, INCOMPLETE_SCRIPT);
+            socket.shutdownOutput();
 
             assertThatThrownBy(transport.getInputStream()::readAllBytes).isInstanceOf(IOException.class);
         }
@@ -135,33 +158,53 @@ class RespHalfCloseTest {
         }
     }
 
-    private List<String> runHalfClosedPipeline() throws IOException {
-        try (Socket socket = new Socket(
-                cluster.getFirstServer().host(), cluster.getFirstServer().respPort())) {
-            socket.setSoTimeout(60_000);
-            socket.getOutputStream()
-                    .write("SET key value\r\n".repeat(COMMAND_COUNT).getBytes(US_ASCII));
-            socket.shutdownOutput();
-            return new String(socket.getInputStream().readAllBytes(), US_ASCII)
-                    .lines()
-                    .toList();
+    /**
+     * Returns the replies of the first attempt whose half-close was prompt. Only a stall of this thread causes another attempt, and no
+     * reply does.
+     */
+    private static String runPromptScript(ScriptAttempt attempt) throws IOException {
+        for (int attemptIndex = 0; attemptIndex < MAX_ATTEMPT_COUNT; attemptIndex++) {
+            ScriptResult result = attempt.runScript(attemptIndex);
+            if (result.isPrompt()) {
+                return result.replies();
+            }
         }
+        throw new AssertionError("none of " + MAX_ATTEMPT_COUNT + " attempts half-closed within " + MAX_CLOSE_DELAY);
     }
 
-    /** The last command is incomplete, so it is unanswered at the close_notify however fast the router is. */
-    private static Socket sendIncompleteScript(Credentials credentials, String protocol, Socket transport)
+    /** Sends {@code lastCommands}, half-closes, and reads all replies. */
+    private static ScriptResult finishScript(Socket socket, String lastCommands) throws IOException {
+        long startNs = System.nanoTime();
+        sendText(socket, lastCommands);
+        socket.shutdownOutput();
+        boolean isPrompt = System.nanoTime() - startNs < MAX_CLOSE_DELAY.toNanos();
+        return new ScriptResult(isPrompt, new String(socket.getInputStream().readAllBytes(), US_ASCII));
+    }
+
+    private Socket openSocket() throws IOException {
+        Socket socket = new Socket(
+                cluster.getFirstServer().host(), cluster.getFirstServer().respPort());
+        socket.setSoTimeout(60_000);
+        return socket;
+    }
+
+    private static Socket openTlsSession(Credentials credentials, String protocol, Socket transport)
             throws IOException {
-        transport.setSoTimeout(60_000);
         SSLSocket socket = (SSLSocket) credentials
                 .createClientSslContext()
                 .getSocketFactory()
                 .createSocket(transport, transport.getInetAddress().getHostAddress(), transport.getPort(), false);
         socket.setEnabledProtocols(new String[] {protocol});
-        socket.getOutputStream()
-                .write(("AUTH " + credentials.readRespPassword() + "\r\nEXISTS other\r\n").getBytes(US_ASCII));
-        assertThat(socket.getInputStream().readNBytes(9)).asString(US_ASCII).isEqualTo("+OK\r\n:0\r\n");
-        socket.getOutputStream().write("SET key 1\r\nSET key 2".getBytes(US_ASCII));
-        socket.shutdownOutput();
+        sendText(socket, "AUTH " + credentials.readRespPassword() + "\r\nEXISTS other\r\n");
+        assertThat(readText(socket, 9)).isEqualTo("+OK\r\n:0\r\n");
         return socket;
+    }
+
+    private static void sendText(Socket socket, String text) throws IOException {
+        socket.getOutputStream().write(text.getBytes(US_ASCII));
+    }
+
+    private static String readText(Socket socket, int byteCount) throws IOException {
+        return new String(socket.getInputStream().readNBytes(byteCount), US_ASCII);
     }
 }
