@@ -12,6 +12,6 @@ With a shard's quorum paused for 0.3 s, a half-close 0.2 s after 20,000 `SET`s g
 | Wait longer than 50 ms | The writes would run as abandoned from the arrival of the close. If the network has delayed that close, they could undo a later write. That trades an error for a lost write. |
 | Abandon them as of the last input | It is safe, but each busy connection would need a timer and a copy of all servers' times. A script that ends with `QUIT` and does not half-close needs neither. |
 
-**Test.** `RespHalfCloseTest.clientThatClosesItsOutputAfterALongPipelineGetsEveryReply` had this race between its own two calls. It now requires every reply from each attempt, and repeats one that was cancelled in this way.
+**Test.** `RespHalfCloseTest.clientThatClosesItsOutputAfterALongPipelineGetsEveryReply` had this race between its own two calls. So had three other tests of that class. Each now measures the time from its last command to its half-close, and asserts on the first attempt in which that was below 25 ms.
 
 The `UNKNOWN` outcomes at twice the sustainable rate were not examined.

@@ -69,7 +69,7 @@ and this stream has one short segment for each write. So an interval now also co
 Two such intervals end the suspicion, so the connection's writes need no further proofs. The first attempt took four, and a write's wait at its leader ends after 1.2 s.
 
 The segments alone would be no proof. By reading of Linux's sender, a thread that writes to several sockets in turn fills each buffer with 17 writes, and each buffer ends with a short segment. A backlog of tiny commands can thus have only short ones.
-The rate limit keeps that case within what the manual already excludes, a backlog that arrives below 10 Mbit/s.
+The rate limit keeps that case within what the manual already excludes, a backlog that arrives below 10 Mbit/s. A fast link that loses packets delivers one, so the proof has since got [two more conditions](segments-1.md).
 
 On real processes, one connection sent that stream through a TUN device that added the round trip, and its router was stopped for 300 ms. Six other connections wrote the same Zipf keys.
 These are single runs of about 1,500 and 9,200 writes, at a load of 100 to 240 on 32 cores.

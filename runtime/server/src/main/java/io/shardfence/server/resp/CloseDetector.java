@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The last two, and a socket that stays nearly empty, do not rule out a closed socket on a slow link: it sends its backlog like a
  * live stream, and after a half-close it accepts output. That is accepted while only the network can have delayed the close. Once the
  * router has, only the second proof counts, and input that is too slow for the backlog of any supported link. Over a long round
- * trip that can be a stream, if it arrives in short segments.
+ * trip that can be a stream, if it arrives in short segments without loss, and output has drawn no reset.
  *
  * <p>Only the end of an interval counts, and intervals do not overlap: a sender in TCP's slow start leaves the socket empty for
  * most of each round trip, so more frequent checks would miss a backlog.
@@ -59,6 +59,9 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
 
     /** A backlog has a short segment too, at the end of each buffer of its sender's kernel. */
     private static final double MIN_SHORT_SEGMENT_SHARE = 0.75;
+
+    /** A loss rate that keeps a backlog below half of the slowest link's rate loses several segments in this time. */
+    static final long LOSS_MEMORY_MS = 5_000;
 
     private static final int INTERVAL_ROUND_TRIPS = 3;
     /** In its first interval, a sender in slow start can deliver less than MAX_STREAM_BYTES. */
@@ -92,8 +95,14 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
     private int segmentBytes;
     /** The input of the polls that have read a segment shorter than {@link #segmentBytes}. */
     private long shortSegmentPollBytes;
+    /** {@link TcpState#outOfOrderCount} at the latest check, and when a check last saw it change. */
+    private int outOfOrderCount;
+
+    private long lastLossNs;
 
     private long suspicionCount;
+    /** {@link ReplyQueue#getWriteCount} at the latest suspicion. Later output follows every close that this router has delayed. */
+    private long suspicionWriteCount;
     /** The receive window may have been closed since the socket last stayed empty. */
     private boolean hasBacklog;
 
@@ -118,6 +127,8 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
     private long quietMs;
 
     private long quietBytes;
+    /** One of those intervals had a slow stream. */
+    private boolean hasQuietStream;
 
     /** How long the router has polled the socket while a proof was needed. A stall of any length counts as 1 ms. */
     private long pollingMs;
@@ -223,6 +234,7 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
     /** Notes that later polls may not show a close. */
     void suspectClose() {
         suspicionCount++;
+        suspicionWriteCount = replies.getWriteCount();
         if (!closed && !caller.isProvisionallyAbandoned()) {
             recordEmptySocket();
             abandonProvisionally(abandonments.get());
@@ -330,6 +342,10 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
     private void startInterval(CheckStart start) {
         TcpState state = tcpStateReader.apply(channel);
         segmentBytes = state.inputSegmentBytes();
+        if (state.outOfOrderCount() != outOfOrderCount) {
+            outOfOrderCount = state.outOfOrderCount();
+            lastLossNs = getNowNs();
+        }
         long intervalMs = getIntervalMs(state);
         // A proof may begin within an interval, and a busy socket is not empty at the end of each.
         caller.setProofDelayMs((int) ((FAST_STREAM_INTERVAL_COUNT + 2) * intervalMs + 10 * MIN_INTERVAL_MS));
@@ -439,23 +455,29 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
         TcpState state = tcpStateReader.apply(channel);
         quietMs += getIntervalMs(state);
         quietBytes += readBytes - start.readBytes();
+        hasQuietStream |= !hasStayedEmpty(start);
         if ((quietMs - getIntervalMs(state)) * MIN_LINK_BYTES_PER_MS < 2L * state.inputSegmentBytes()) {
             return false;
         }
         boolean isBelowLinkRate = quietBytes < quietMs * MIN_LINK_BYTES_PER_MS / 2;
+        // A backlog of tiny writes has short segments too. See journal/bugs/segments-1.md.
+        boolean mayBeClosedBacklog = hasQuietStream && start.writeCount() == suspicionWriteCount;
         resetQuietIntervals();
-        return isBelowLinkRate;
+        return isBelowLinkRate && !mayBeClosedBacklog;
     }
 
     /**
      * Returns whether the interval's input was too slow for the backlog of a supported link, and came from a sender whose queue kept
      * running empty. Over a long round trip, such a stream delivers more than MIN_BACKLOG_BYTES. So does a backlog that its congestion
-     * window limits, but that arrives in full segments.
+     * window limits, but that arrives in full segments unless its writes were tiny, and that window stays small only through loss.
      */
     private boolean isSenderLimited(CheckStart start) {
         long byteCount = readBytes - start.readBytes();
         long maxBytes = getIntervalMs(tcpStateReader.apply(channel)) * MIN_LINK_BYTES_PER_MS / 2;
+        boolean hasRecentLoss =
+                outOfOrderCount != 0 && getNowNs() - lastLossNs < TimeUnit.MILLISECONDS.toNanos(LOSS_MEMORY_MS);
         return hasKeptWindowOpen(start)
+                && !hasRecentLoss
                 && byteCount < Math.min(maxBytes, MAX_STREAM_BYTES)
                 && shortSegmentPollBytes - start.shortSegmentPollBytes() > byteCount * MIN_SHORT_SEGMENT_SHARE;
     }
@@ -463,6 +485,7 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
     private void resetQuietIntervals() {
         quietMs = 0;
         quietBytes = 0;
+        hasQuietStream = false;
     }
 
     private boolean isLiveStream(PendingProof proof, CheckStart start) {

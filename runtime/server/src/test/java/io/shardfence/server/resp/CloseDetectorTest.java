@@ -405,7 +405,7 @@ class CloseDetectorTest {
     @ParameterizedTest
     @ValueSource(longs = {2, 3, 4})
     void pacedBacklogIsNotConfirmedByAProbe(long gapMs) {
-        connection.tcpState = new TcpState(true, 0, false, false, 0, 0, 0);
+        connection.tcpState = new TcpState(true, 0, false, false, 0, 0, 0, 0);
         connection.exchangeBytes("PING\n" + CONTENDED_WRITE.repeat(20));
 
         // 4 MB at 400 to 800 Mbit/s.
@@ -421,7 +421,7 @@ class CloseDetectorTest {
     @ParameterizedTest
     @CsvSource({"4, 6", "3, 9", "5, 5", "6, 13", "2, 30"})
     void pacedBacklogIsNotConfirmedWhenTheRouterStallsBetweenItsBursts(int runningMs, long stallMs) {
-        connection.tcpState = new TcpState(true, 0, false, false, 0, 0, 0);
+        connection.tcpState = new TcpState(true, 0, false, false, 0, 0, 0, 0);
         connection.exchangeBytes("PING\n" + CONTENDED_WRITE.repeat(20));
 
         // 4 MB at 400 Mbit/s.

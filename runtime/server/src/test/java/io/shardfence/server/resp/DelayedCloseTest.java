@@ -33,7 +33,7 @@ class DelayedCloseTest {
     @ParameterizedTest
     @CsvSource({"1448, 1250, 1", "1448, 12500, 1", "65483, 65483, 52", "65483, 65483, 5"})
     void slowBacklogBehindAStallIsNotConfirmed(int segmentBytes, int burstBytes, long gapMs) {
-        connection.tcpState = new TcpState(true, 0, false, false, 0, 0, segmentBytes);
+        connection.tcpState = new TcpState(true, 0, false, false, 0, 0, segmentBytes, 0);
         connection.stallLoop(1_000);
         connection.sendBytes(RECEIVE_BUFFER);
 
@@ -137,7 +137,7 @@ class DelayedCloseTest {
     @ParameterizedTest
     @CsvSource({"1448, 0", "1448, 400", "65483, 0", "65483, 400"})
     void inputBelowTheSlowestLinkIsAProofAfterAStall(int segmentBytes, int bytesPerMs) {
-        connection.tcpState = new TcpState(true, 0, false, false, 0, 0, segmentBytes);
+        connection.tcpState = new TcpState(true, 0, false, false, 0, 0, segmentBytes, 0);
         connection.stallLoop(1_000);
         connection.sendBytes(RECEIVE_BUFFER);
 

@@ -18,11 +18,11 @@ class LinkTimeoutTest {
     })
     void connectionClosesOnlyIfItsOutputGetsNoAnswer(
             String description, boolean isUnacknowledged, long outputAgeMs, long acknowledgmentAgeMs, boolean isOpen) {
-        connection.tcpState = new TcpState(true, 100, true, false, 0, 0, 0);
+        connection.tcpState = new TcpState(true, 100, true, false, 0, 0, 0, 0);
         connection.runCommand("PING");
         connection.runLoop(LinkTimeout.TIMEOUT_MS);
 
-        connection.tcpState = new TcpState(true, 100, isUnacknowledged, true, outputAgeMs, acknowledgmentAgeMs, 0);
+        connection.tcpState = new TcpState(true, 100, isUnacknowledged, true, outputAgeMs, acknowledgmentAgeMs, 0, 0);
         connection.runLoop(2 * LinkTimeout.CHECK_INTERVAL_MS);
 
         assertThat(connection.channel.isOpen()).isEqualTo(isOpen);

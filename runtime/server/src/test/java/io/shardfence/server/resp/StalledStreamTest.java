@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -96,6 +97,58 @@ class StalledStreamTest {
         assertThat(isProved).isFalse();
     }
 
+    /**
+     * Linux fills a buffer with 17 writes if their thread writes to other sockets in between, and a slow link limits the backlog to
+     * 200 kB/s. Every write has a conflict, so the router has no output with which to draw the reset of the closed socket.
+     */
+    @ParameterizedTest
+    @CsvSource({"40, ''", "60, ''", "120, ''", "60, PING"})
+    void slowBacklogOfTinyWritesIsNotConfirmedWithoutOutput(long roundTripMs, String commandBeforeStall) {
+        String segment = encodeCommand("SET", "contended", "old").repeat(17);
+        connection.keyspace.contendedKeys.add("contended");
+        setTcpState(roundTripMs, 0);
+        connection.exchangeBytes(commandBeforeStall + "\n");
+        connection.runLoop(1);
+        connection.stallLoop(300);
+        connection.sendBytes(segment.repeat(64));
+
+        for (int elapsedMs = 0; elapsedMs < Keyspace.TIMEOUT_MS; elapsedMs += 3) {
+            connection.runLoop(3);
+            connection.sendBytes(segment);
+        }
+
+        assertThat(connection.keyspace.executedCount).isPositive();
+        assertThat(connection.keyspace.getPendingCount()).isZero();
+    }
+
+    /** The same backlog on a fast link that loses 1% of its segments. Its socket is half-closed, and accepts the replies. */
+    @ParameterizedTest
+    @ValueSource(longs = {40, 60, 120})
+    void backlogOfTinyWritesOnALossyLinkIsNotProved(long roundTripMs) {
+        String segment = encodeCommand("SET", "key", "old").repeat(17);
+        stallRouter(roundTripMs, 300);
+        connection.keyspace.lastCaller.runAfterProof(() -> isProved = true);
+
+        for (int segmentIndex = 0; segmentIndex < 2_500; segmentIndex++) {
+            setTcpState(roundTripMs, 1 + segmentIndex / 100);
+            connection.runLoop(3);
+            connection.exchangeBytes(segment);
+        }
+
+        assertThat(isProved).isFalse();
+    }
+
+    @Test
+    void streamIsProvedOnceItsLastLossIsOld() {
+        stallRouter(60, 300);
+        setTcpState(60, 1);
+        connection.keyspace.lastCaller.runAfterProof(() -> isProved = true);
+
+        streamWrites(CloseDetector.LOSS_MEMORY_MS + Keyspace.TIMEOUT_MS);
+
+        assertThat(isProved).isTrue();
+    }
+
     /** Requests the proof 5 s after the stall, and streams on for a write's timeout. */
     private void requestProofAfterStall(long roundTripMs, long stallMs) {
         stallRouter(roundTripMs, stallMs);
@@ -106,11 +159,15 @@ class StalledStreamTest {
 
     /** Ends when the router has started the writes that arrived during the stall. */
     private void stallRouter(long roundTripMs, long stallMs) {
-        connection.tcpState =
-                new TcpState(true, TimeUnit.MILLISECONDS.toMicros(roundTripMs), false, false, 0, 0, SEGMENT_BYTES);
+        setTcpState(roundTripMs, 0);
         connection.runLoop(1);
         connection.stallLoop(stallMs);
         connection.exchangeBytes(WRITE.repeat((int) (stallMs / WRITE_INTERVAL_MS)));
+    }
+
+    private void setTcpState(long roundTripMs, int outOfOrderCount) {
+        long roundTripUs = TimeUnit.MILLISECONDS.toMicros(roundTripMs);
+        connection.tcpState = new TcpState(true, roundTripUs, false, false, 0, 0, SEGMENT_BYTES, outOfOrderCount);
     }
 
     private void streamWrites(long durationMs) {
