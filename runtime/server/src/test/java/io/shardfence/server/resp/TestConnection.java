@@ -129,6 +129,7 @@ final class TestConnection {
                         false,
                         Long.MAX_VALUE,
                         Long.MAX_VALUE,
-                        0, 0);
+                        0,
+                        0);
     }
 }
