@@ -29,16 +29,15 @@ Figures are of 0.7.0 or its development builds, unless they name another version
 | Commit witnesses | An upgraded shard has none before its first leader. In one run they added 1 to 24% to the median of writes, and 15 to 49% to their p99. |
 | Users | Roles have no key prefixes. Reads and writes of rows are not audited, and the records of `export`, `import` and `snapshot` come from the command. The client's jar is not published. |
 | Monitoring | No metric has the timeouts of Java clients, or the latency of `SCAN` and `RANGE`. |
-| Backup | No backup runs during a full one. The files of a failed merge [stay](bugs/backups-9.md) if the leader changes just then, or if a paused merge is aborted. |
+| Backup | No backup runs during a full one. The files of a killed `backup merge --local` [stay](bugs/backups-9.md) as long as its layer. |
 | Backup | Verifications and merges follow `--server-rate`, but not the latency budget. An export runs on one thread. |
-| Loads | `import` and `restore DIR` need their command until the end. The pin of a restore whose command was closed stays. Each segment of an import fails its shard's open watches. |
+| Loads | `import` and `restore DIR` need their command until the end. Each segment of an import fails its shard's open watches. |
 | Repair | Above a mean of 12 copysets a server, a repair copies up to 1.5 times the lost replicas. |
 | Upgrades | The first start after 0.6.2 needs up to 32 MiB for a copy of the newest log segment, and its warning understates that. |
 | Volumes | Seen once under overload: reads were `UNAVAILABLE` [just after](decisions/check-0.7-volumes.md#unexplained) `restore --volumes` had exited 0. A power cut [within 2.5 s](bugs/known-58.md) of a restore that one node missed needs the command again. A sole coordinator that is restored with a cluster file which names a later one waits for that one. |
 | Coordinators | A shard without a leader blocks `recover --coordinators` until `recover --lost-nodes`. Empty coordinators lose settings, outcomes and the audit log. |
 | Coordinators | If half of the witness shards are lost for good, no stop is OK. |
 | Commands | A live `export` of a range that has lost rows exits 75, although no repetition helps. |
-| Backup | Between a restore and the first backup after it, `--as-of` can [select](bugs/sequel-4.md) a backup that the restore has discarded, with exit code 0. |
 | Holds | `outcome` shows a start that its client [rejected](bugs/fences-1.md) for a younger hold as OK. A start that will be refused can log a problem of a snapshot window. |
 | Upgrades | No test fails if a new change lacks its gate. |
 | Backup | The first backup of a recreated cluster, or after a loss of all coordinators below cluster version 9, cannot notice a mount that is missing on every machine. |
@@ -50,7 +49,6 @@ Figures are of 0.7.0 or its development builds, unless they name another version
 | RESP | A half-close that comes 50 ms after the router has read the last command counts as a client's timeout, and [cancels the unanswered writes](bugs/known-45.md). At twice the sustainable rate, 12% of the writes on an overloaded machine ended `UNKNOWN`. |
 | Prune | One server deletes the files, and the job shows no progress while the servers read. A schedule reads an older kept backup again only when it deletes the one before it. Files of interrupted uploads stay while their layer is needed. |
 | Backup | A cut needs all shards within one pause. With 10,000 shards on one overloaded machine, 7 of 8 default backups got theirs, and up to 2.4% of the RESP writes timed out meanwhile. The eighth exited 75. |
-| HTTP | By reading, a large import can take 500 MiB of the node's heap. |
 | Lost nodes | If donor and recipient both lose a move, its range refuses requests until an operator imports the saved rows and accepts the loss. A shard without a survivor cannot be recreated: no backup succeeds, and the remedy is `salvage` into a new cluster. |
 | Lost nodes | A node that was declared lost, but only cut off, serves until it reaches a survivor. That notice is not durable, and cannot reach a node with the certificate of a removed CA, or of 0.6.2 or earlier. |
 | Lost nodes | Below cluster version 9 the rows of an unprepared copy [are still served](bugs/lineage-1.md). `recover --coordinators` waits for replaced coordinators until they are deleted from the cluster file. |

@@ -2,16 +2,25 @@
 
 **Found by** a model that turned the project's recorded faults into tests.
 
-**Open.**
+**How it showed.** `resp.password` was retired after the snapshots. After `restore --volumes` it was valid again, as a removed user or a rotated password would be. If the snapshots were older than the first change of users,
+the HTTP reply listed no users. Only the command line added the four credential files.
 
-**How it shows.** `resp.password` is retired after the snapshots. After `restore --volumes` it is valid again, as a removed user or a rotated password would be. If the snapshots are older than the first change of users,
-the command's outcome lists no users. The command line adds the four credential files, and the HTTP reply does not.
+## The list is fixed
 
-**Cause.** The user table is on the volumes, and the restore replaces every copy that has the removal. `VolumeActions.beginHistory` lists users only if a table exists, because the state machine does not know whether the cluster has credentials.
+**Cause.** `VolumeActions.beginHistory` listed users only if a table existed, because the state machine does not know whether the cluster has credentials.
 
-**Proposed fix.** No node can know of the removal, so the restore would have to take the later table as an input, or disable all users but its caller until an admin confirms them. For the list, the HTTP handler
-could add the files as `VolumeRestoreOptions.addFileUsers` does, but a reply that is forwarded or read by its id needs the same.
+**Fix.** The command's caller shows that. Without a table, only a credential file can authenticate a caller, and the caller then begins with that file's name. From cluster version 9 the logged outcome has the list, so every reply has it, also one that is forwarded or read by its id.
 
-**Way out.** Run `user list` after the restore and before clients can connect, and repeat each later removal and rotation.
+**Test.** `VolumeMarkerTest.credentialFileThatWasRetiredAfterTheSnapshotsIsListedAsValidAgain`.
 
-**Test.** `VolumeMarkerTest.credentialFileThatWasRetiredAfterTheSnapshotsStaysRetiredAndValidUsersAreListed`. Both assertions are expected to fail: the file is valid, and the list is empty.
+## No node can know of the removal
+
+Take two runs with the same snapshots. In one, the admin U is removed afterwards, and in the other nothing happens. Then every node stops and gets its snapshot back, with the cluster file of that time, and U asks for the restore.
+Every node has the same bytes and receives the same messages in both runs, so it gives the same answer. In the second run it must accept U, who may be the only admin. So it accepts U in the first.
+
+The argument leaves two kinds of design, and neither was built:
+
+- State outside the volumes, such as a later backup or an external directory of users. A restore of volumes is the procedure for when nothing else is left, and the last removal may be newer than any such copy.
+- Disabling every user but the caller until an admin confirms it. That admin needs the same knowledge as one who reads the list and removes users, and the caller may itself be a removed user. Every restore would lock out all clients.
+
+So the README lists this among the faults that no system can prevent. Repeat each later removal and rotation before clients can connect.

@@ -7,4 +7,7 @@
 - **Rejected.** Beginning a history, which would also change what a prune keeps and what a restore selects by default.
 - **Tests.** `UndoAccidentTest.refusesATimeAcrossARestoreIntoTheSameCluster`.
 - **Cost.** Up to three more manifest reads. The refusal also covers a restore that was begun and abandoned, and the finalized upgrade of a cluster that was once restored. `--backup` still works there.
-- **What remains.** Two backups from below cluster version 9 do not show a restore between them. Nor does the repository know of a restore before the first backup after it, so until then `--as-of` selects a discarded backup, as a later test showed.
+- **Before the next backup.** A later test showed that `--as-of` still selected the discarded backup while that was the newest. Now a restore of another backup into the repository's own cluster writes `data/NEWEST/discarded` together with its pin, and `--as-of` exits 3 while that backup is the newest.
+  The file has no time, because the command's clock need not agree with the coordinators'. So a drill under the same cluster id also causes the refusal, until the next backup. The test is `BackupsByTimeTest.restoreOfAnEarlierBackupDiscardsTheNewestOneUntilTheNextBackup`.
+- **What cannot be known.** A restore from volumes or another source, or from a read-only repository, leaves every byte of the repository as it was. `export --as-of` reads nothing else, and a restore runs where the old cluster may be gone, so both must answer as if no restore had happened. The manual asks for a backup after those.
+- **What remains.** Two backups from below cluster version 9 do not show a restore between them.

@@ -77,7 +77,7 @@ final class VolumeRestoreOptions {
         return reply;
     }
 
-    /** Volumes from before the first change of users have no user table, and so bring back every credential file. */
+    /** Below cluster version 9, the reply lists no users if the volumes have no user table. They then bring back every credential file. */
     static CommandReply addFileUsers(CommandReply reply) {
         Outcome outcome = reply.getOutcome();
         return outcome.getStatus() == OutcomeStatus.OUTCOME_STATUS_OK && outcome.getUsersCount() == 0

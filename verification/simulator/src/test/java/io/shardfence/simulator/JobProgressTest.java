@@ -57,10 +57,12 @@ class JobProgressTest implements SlowWorkers.Behavior {
     private final List<Integer> uploadedShards = new ArrayList<>();
     private final List<CheckLayers> startedShares = new ArrayList<>();
     private final List<String> discardedMerges = new ArrayList<>();
+    private final List<Integer> prunedMergeCounts = new ArrayList<>();
     private RepositoryTask.KindCase failingMergeStep = RepositoryTask.KindCase.KIND_NOT_SET;
     private Predicate<JobCall> dropsCall = call -> false;
     private long uploadDurationMs = 1;
     private long longShareDurationMs = 90_000;
+    private long mergeDurationMs = 1;
     private int remainingErrorCount;
     private boolean failsUploads;
     private long loggedClockMs;
@@ -87,8 +89,10 @@ class JobProgressTest implements SlowWorkers.Behavior {
     public SlowWorkers.Work startTask(RepositoryTask task) {
         if (task.hasAbandonedMerge()) {
             discardedMerges.add(task.getAbandonedMerge().getBackupId());
+        } else if (task.hasExecutePrune()) {
+            prunedMergeCounts.add(task.getExecutePrune().getAbandonedMergesCount());
         } else if (task.hasMergeItem() || task.hasPublishMerge()) {
-            return new SlowWorkers.Work(1, false, task.getKindCase() == failingMergeStep, () -> {});
+            return new SlowWorkers.Work(mergeDurationMs, false, task.getKindCase() == failingMergeStep, () -> {});
         } else if (task.hasCheckLayers()) {
             startedShares.add(task.getCheckLayers());
         }
@@ -257,6 +261,37 @@ class JobProgressTest implements SlowWorkers.Behavior {
         simulation.getScheduler().runFor(10_000);
 
         assertThat(discardedMerges).hasSize(expectedCount);
+    }
+
+    @Test
+    void mergeThatWasAbortedInAPauseIsDiscardedByPrunesUntilNoServerCanWriteItsFiles() {
+        startCluster();
+        longShareDurationMs = 1;
+        mergeDurationMs = 90_000;
+        submitBackup("");
+        waitForJob(Job::hasEndTimeUs);
+        sendRequest(repository.createRequest(
+                "merge", BeginRepositoryJobCommand.newBuilder().setMerge(MergeSpec.newBuilder().setAll(true)), 30_000));
+        simulation.getScheduler().runFor(5_000);
+        Command.Builder pause = Command.newBuilder().setId("pause");
+        pause.getUpdateJobBuilder().setJob("merge").setPaused(true);
+        simulation.requireOutcome(pause.build(), OutcomeStatus.OUTCOME_STATUS_OK);
+        simulation.getScheduler().runFor(1_000);
+        Command.Builder abort = Command.newBuilder().setId("abort");
+        abort.getAbortBuilder().setJob("merge");
+        simulation.requireOutcome(abort.build(), OutcomeStatus.OUTCOME_STATUS_OK);
+        cluster.getAllNodes().forEach(node -> node.getProcess().crash());
+        simulation.startCluster();
+
+        for (int index = 0; index < 3; index++) {
+            sendRequest(repository.createRequest(
+                    "prune-" + index,
+                    BeginRepositoryJobCommand.newBuilder().setPrune(PruneSpec.newBuilder().setKeep(1)),
+                    30_000));
+            simulation.getScheduler().runFor(70_000);
+        }
+
+        assertThat(prunedMergeCounts).containsExactly(1, 1, 0);
     }
 
     @Test

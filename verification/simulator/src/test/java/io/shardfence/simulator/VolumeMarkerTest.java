@@ -647,20 +647,22 @@ class VolumeMarkerTest {
     }
 
     @Test
-    void credentialFileThatWasRetiredAfterTheSnapshotsStaysRetiredAndValidUsersAreListed() {
+    void credentialFileThatWasRetiredAfterTheSnapshotsIsListedAsValidAgain() {
         takeSnapshots();
         Command.Builder retire = Command.newBuilder().setId("retire");
         retire.getRemoveUserBuilder().setName(Users.RESP_PASSWORD);
         requireOk(retire.build());
         assertThat(Users.listNames(cluster.getTopology().getUserTable())).doesNotContain(Users.RESP_PASSWORD);
 
-        Outcome outcome = restoreCluster();
+        restoreSnapshots(nodes);
+        startNodes(nodes);
+        Outcome outcome = requireOk(Commands.createVolumeRestore("restore", false).toBuilder()
+                .setCaller(Users.formatCaller(Users.OPERATOR_TOKEN, "http", "host"))
+                .build());
 
         assertThat(readValue()).contains("before");
         List<String> validUsers = Users.listNames(cluster.getTopology().getUserTable());
-        KnownBugs.expectFailure("known-22", () -> assertThat(validUsers).doesNotContain(Users.RESP_PASSWORD));
-        KnownBugs.expectFailure(
-                "known-22", () -> assertThat(outcome.getUsersList()).isEqualTo(validUsers));
+        assertThat(outcome.getUsersList()).isEqualTo(validUsers).contains(Users.RESP_PASSWORD);
     }
 
     private void restoreUnmarkedVolumes() {

@@ -36,6 +36,7 @@ final class LoadJobDriver implements RepositoryJobDriver {
     private final LeaderContext context;
     private final DriverRecords records;
     private final LoadSpec spec;
+    private final PinReleaser pinReleaser;
     /** The last step count that each shard has reported to this leader. It falls if the disks of the shard are rolled back. */
     private final Int2LongLinkedOpenHashMap stepCounts = new Int2LongLinkedOpenHashMap();
 
@@ -46,7 +47,8 @@ final class LoadJobDriver implements RepositoryJobDriver {
 
     private long nextSumMs = Long.MIN_VALUE;
 
-    LoadJobDriver(RunningJob job) {
+    LoadJobDriver(RunningJob job, ServerCalls calls) {
+        pinReleaser = new PinReleaser(job, calls);
         this.job = job;
         context = job.getContext();
         spec = LoadJobActions.getSpec(job.getRecord().getCommand());
@@ -66,6 +68,11 @@ final class LoadJobDriver implements RepositoryJobDriver {
         if (job.getRecord().getCommitTimeUs() == 0) {
             advanceIfDue(false);
         }
+    }
+
+    @Override
+    public void close() {
+        pinReleaser.close();
     }
 
     private void advanceIfDue(boolean mayCommit) {
@@ -129,6 +136,10 @@ final class LoadJobDriver implements RepositoryJobDriver {
 
     /** A shard that is down has its rows, and lifts its fence when it returns. */
     private void awaitLiftedFence(int shardCount) {
+        if (!pinReleaser.advanceRelease() && records.getElapsedMs(FENCE_RECORD) < getStallTimeoutMs()) {
+            job.setWaitReason("a server to release the backup's pin");
+            return;
+        }
         OptionalInt fencedShard = IntStream.range(0, shardCount)
                 .filter(shard -> job.getRecord().getCommand().hasRestore()
                         && ownsChunks(shard)

@@ -28,7 +28,8 @@ final class PruneDriver extends StagedDriver {
                         .build(),
                 planned -> endStage(createStep(RepositoryJobState.newBuilder()
                                 .setStage(DELETING)
-                                .setPrune(planned.getPrunePlan()))
+                                .setPrune(planned.getPrunePlan().toBuilder().addAllAbandonedMerges(
+ context.state().abandonedMerges.listMerges(job.getRecord().getCommand().getRepository()))))
                         .setCommits(true)));
     }
 }

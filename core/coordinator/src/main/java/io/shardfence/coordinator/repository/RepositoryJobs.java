@@ -91,7 +91,7 @@ public final class RepositoryJobs {
 
     private RepositoryJobDriver createDriver(RunningJob job) {
         return switch (job.getRecord().getCommand().getSpecCase()) {
-            case RESTORE, IMPORT -> new LoadJobDriver(job);
+            case RESTORE, IMPORT -> new LoadJobDriver(job, calls);
             case BACKUP -> new BackupDriver(job, calls);
             case VERIFY -> new VerifyDriver(job, calls);
             case MERGE -> new MergeDriver(job, calls);

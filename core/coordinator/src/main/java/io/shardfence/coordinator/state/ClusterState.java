@@ -50,6 +50,7 @@ public final class ClusterState implements CoordinatorView {
     public final ChunkMap map;
     public final CopyTable copies;
     public final JobTable jobs;
+    public final AbandonedMerges abandonedMerges;
     public final HoldActions holds;
     public final CommandActions commands;
     public final RestoreActions restores;
@@ -104,7 +105,8 @@ public final class ClusterState implements CoordinatorView {
         map = new ChunkMap(
                 context.store, checkpoint.getTopology(), checkpoint.getMapVersion(), checkpoint.getMapLayer());
         copies = new CopyTable(context, decisions, checkpoint);
-        jobs = new JobTable(context, checkpoint);
+        abandonedMerges = new AbandonedMerges(this, checkpoint);
+        jobs = new JobTable(context, checkpoint, abandonedMerges);
         placementRules = new PlacementRules(map.getSpace(), checkpoint);
         history = new OwnershipHistory(context.store, checkpoint.getTopology());
         arrivals = new ChunkArrivals(context.store);
@@ -205,6 +207,7 @@ public final class ClusterState implements CoordinatorView {
         copies.saveCheckpoint(checkpoint);
         moves.saveCheckpoint(checkpoint);
         jobs.saveCheckpoint(checkpoint);
+        abandonedMerges.saveCheckpoint(checkpoint);
         holds.saveCheckpoint(checkpoint);
         backups.saveCheckpoint(checkpoint);
         schedule.saveCheckpoint(checkpoint);

@@ -14,12 +14,14 @@ import org.jspecify.annotations.Nullable;
 /** Every job that ever began, except those that {@link ScheduledRecords} has deleted, and the ids that an abort barred. */
 public final class JobTable {
     private final StateContext context;
+    private final AbandonedMerges abandonedMerges;
     final OrderedRecords<Job> records;
     private final Map<String, ActiveJob> activeJobs = new LinkedHashMap<>();
     private final Map<String, ActiveJob> chunkJobs = new LinkedHashMap<>();
 
-    JobTable(StateContext context, CoordinatorCheckpoint checkpoint) {
+    JobTable(StateContext context, CoordinatorCheckpoint checkpoint, AbandonedMerges abandonedMerges) {
         this.context = context;
+        this.abandonedMerges = abandonedMerges;
         records = new OrderedRecords<>(
                 context.store, StoreKeys.JOB, StoreKeys.JOB_ORDER, Job.parser(), checkpoint.getJobCount());
         checkpoint.getJobsList().forEach(record -> indexJob(new ActiveJob(record)));
@@ -99,6 +101,7 @@ public final class JobTable {
                 .build();
         activeJobs.remove(job.getId());
         chunkJobs.remove(job.getId());
+        abandonedMerges.onJobEnded(job);
         if (LoadJobActions.isLoad(job.repositoryJob.getCommand())) {
             context.listener.onSettingsChanged();
         }

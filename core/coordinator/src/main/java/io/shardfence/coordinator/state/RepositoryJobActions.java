@@ -156,6 +156,7 @@ final class RepositoryJobActions {
                                 "the cluster was restored from volume snapshots, after which the job may have gone on in the earlier history"));
             }
         }
+        state.abandonedMerges.forgetMergesEndedAt(context.timeUs);
     }
 
     private void failJob(ActiveJob active, Outcome failure) {

@@ -167,7 +167,7 @@ public final class VolumeActions {
     Outcome restoreVolumes(Command command) {
         ClusterHistory history = command.getVolumeRestore().getHistory();
         if (history.getWindowId() != 0 && history.getId() != Topologies.getHistoryId(state.getTopology())) {
-            restoreOutcome = beginHistory(history, command.getVolumeRestore().getExcludedNodesList());
+            restoreOutcome = beginHistory(history, command.getVolumeRestore().getExcludedNodesList(), command.getCaller());
             return restoreOutcome;
         }
         // A repetition with another id succeeds for as long as the restored hold keeps the cluster as the restore left
@@ -182,9 +182,12 @@ public final class VolumeActions {
                                 + " without `hold-while` or `stop --volume-snapshots`, add --unmarked");
     }
 
-    private Outcome beginHistory(ClusterHistory history, List<Integer> excludedNodes) {
+    private Outcome beginHistory(ClusterHistory history, List<Integer> excludedNodes, String caller) {
         Outcome.Builder outcome = Outcomes.createOk().setHistoryId(Histories.formatId(history.getId()));
-        if (state.getTopology().hasUserTable()) {
+        // A cluster without a table has only the credential files, if any, and then the caller has presented one.
+        if (state.getTopology().hasUserTable()
+                || (Users.isReservedName(Users.getCallerName(caller))
+                        && Topologies.getClusterVersion(state.getTopology()) >= VersionRange.VERSION_9)) {
             outcome.addAllUsers(Users.listNames(state.getTopology().getUserTable()));
         }
         state.repositoryJobs.failJobsOfEarlierHistory();

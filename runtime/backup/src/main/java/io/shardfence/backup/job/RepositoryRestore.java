@@ -1,5 +1,6 @@
 package io.shardfence.backup.job;
 
+import io.shardfence.backup.repository.RestoreEndRecords;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.backup.KeyCounter;
@@ -63,7 +64,7 @@ public final class RepositoryRestore implements RestoreSource {
     /**
      * Returns the backup of the cluster's latest restore, if a command that names no backup repeats that restore, and {@code repository}
      * has the backup. The newest one may be another by then. A finished restore is repeated only under its {@code commandId}, or while it
-     * has its pin, which shows that no command has reported its end.
+     * has its pin or its end record, which show that no command has reported its end.
      */
     public static Optional<String> findRepeatedBackupId(
             AdminClient admin, ShardfenceClient client, Repository repository, @Nullable String commandId)
@@ -83,7 +84,7 @@ public final class RepositoryRestore implements RestoreSource {
         }
         boolean isRepeated = Restores.isUnfinished(latest)
                 || (commandId != null && Restore.isIdRecorded(admin, commandId))
-                || (isPinned && KeyCounter.hasMoreKeysThan(client, 0));
+                || ((isPinned || RestoreEndRecords.hasRecord(repository, latest.getBackup(), latest.getRestoreId())) && KeyCounter.hasMoreKeysThan(client, 0));
         return isRepeated ? Optional.of(latest.getBackup()) : Optional.empty();
     }
 

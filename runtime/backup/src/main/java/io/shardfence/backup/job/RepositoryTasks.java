@@ -1,5 +1,7 @@
 package io.shardfence.backup.job;
 
+import io.shardfence.backup.repository.RestorePin;
+import io.shardfence.protocol.wire.ReleasePin;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.backup.ParallelTasks;
 import io.shardfence.api.backup.RowCounter;
@@ -149,6 +151,11 @@ public final class RepositoryTasks {
                 result.addAllPendingIds(catalog.listPendingIds())
                         .setHasBackups(!catalog.listBackupIds().isEmpty());
             case CLAIM_BACKUP -> BackupClaims.claimBackup(repository, task.getClaimBackup());
+            case RELEASE_PIN -> {
+                ReleasePin pin = task.getReleasePin();
+                new RestorePin(pin.getBackupId(), pin.getHistoryId(), pin.getClusterId(), pin.getRestoreId())
+                        .replaceWithEndRecord(repository);
+            }
             case MARK -> result.setHasMarker(JobMarkers.markRepository(repository, task.getMark()));
             case PREPARE_BACKUP -> result = steps.tryPrepare(task.getPrepareBackup(), task.getFindings());
             case COLLECT_PARTS -> steps.collectParts(task.getCollectParts()).ifPresent(result::setBaseDamage);

@@ -1,5 +1,7 @@
 package io.shardfence.backup.job;
 
+import io.shardfence.backup.repository.BackupsByTime;
+import io.shardfence.backup.repository.RestoreEndRecords;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.backup.Failures;
@@ -54,6 +56,9 @@ public final class RestorePins {
             if (!pin.writeFile(repository, manifest) && !resuming) {
                 throw Failures.createRejected("a prune has just deleted backup " + pin.backupId());
             }
+            if (clusterId.equals(repository.getClusterId())) {
+                BackupsByTime.recordRestore(repository, pin.backupId());
+            }
         } catch (IOException e) {
             String problem = "cannot pin backup " + pin.backupId() + ": " + e.getMessage();
             if (!acceptsUnpinned) {
@@ -79,6 +84,7 @@ public final class RestorePins {
                     pin.deleteFile(repository);
                 }
             }
+            RestoreEndRecords.deleteRecord(repository, latest.getBackup(), latest.getRestoreId());
         } catch (IOException | AdminException e) {
             warnings.accept(
                     "warning: the backup may still be pinned, which `backup prune` will report: " + e.getMessage());

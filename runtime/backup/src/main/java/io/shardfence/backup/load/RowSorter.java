@@ -30,7 +30,11 @@ public final class RowSorter {
 
     private static final int MERGE_FAN_IN = 32;
     private static final long MAX_RUN_BYTES = 96 << 20;
-    private static final long MIN_RUN_BYTES = 4 << 20;
+    /** Beside its rows, a thread holds the file that it writes, and the buffers of its input. */
+    private static final long THREAD_OVERHEAD_BYTES = 12 << 20;
+    /** Also covers a merge of runs, which holds a file and a cache of blocks instead of the rows. */
+    private static final long MIN_THREAD_BYTES = 32 << 20;
+
     private final TemporaryBackup output;
     private final boolean lastRowPrevails;
     private final int threadCount;
@@ -41,7 +45,7 @@ public final class RowSorter {
     /** {@code rowCount} and {@code byteCount} include the rows that repeat a key. */
     public record SortedRuns(List<BackupRun> runs, long rowCount, long byteCount) {}
 
-    /** {@code maxHeapBytes} bounds the rows that all threads hold together. */
+    /** {@code maxHeapBytes} bounds the rows and buffers that all threads hold together. */
     public RowSorter(TemporaryBackup output, boolean lastRowPrevails, long maxHeapBytes) {
         this.output = output;
         this.lastRowPrevails = lastRowPrevails;
@@ -50,8 +54,14 @@ public final class RowSorter {
                 Math.min(
                         Math.min(
                                 ParallelTasks.THREAD_COUNT, Runtime.getRuntime().availableProcessors()),
-                        maxHeapBytes / MIN_RUN_BYTES));
-        maxRunBytes = Math.min(MAX_RUN_BYTES, maxHeapBytes / threadCount);
+                        maxHeapBytes / MIN_THREAD_BYTES));
+        long threadBytes = maxHeapBytes / threadCount;
+        maxRunBytes = Math.min(MAX_RUN_BYTES, Math.max(threadBytes / 2, threadBytes - THREAD_OVERHEAD_BYTES));
+    }
+
+    /** Returns the most that the threads hold together, in rows and in the files to which they write those. */
+    long computeMaxHeapBytes() {
+        return threadCount * (maxRunBytes + Math.min(maxRunBytes, TemporaryBackup.FILE_BYTES));
     }
 
     /** Of the returned runs, the first one with a key prevails. Throws an IllegalArgumentException that names the first invalid line. */

@@ -1,5 +1,7 @@
 package io.shardfence.backup.repository;
 
+import java.util.Optional;
+import com.google.protobuf.ByteString;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.backup.Failures;
 import io.shardfence.protocol.wire.BackupManifest;
@@ -33,6 +35,9 @@ public final class BackupsByTime {
                     requirePlausibleTimes(ids, index, time);
                     requireKnownHistory(listing, index, time);
                     requireNoRestore(catalog, manifest, ids.subList(index + 1, ids.size()), time);
+                    if (index == ids.size() - 1) {
+                        requireNoLaterRestore(catalog, manifest.getBackupId());
+                    }
                     Catalog.requireNoDefect(manifest);
                     return manifest;
                 }
@@ -56,6 +61,28 @@ public final class BackupsByTime {
                     + " restored or rolled back between that and --since-backup " + baseId
                     + "; to compare backups of two histories, name both, with --backup and --since-backup");
         }
+    }
+
+    /** Records that the repository's own cluster restores {@code restoredId}, which discards the newest backup unless that is the same. */
+    public static void recordRestore(Repository repository, String restoredId) throws IOException {
+        Optional<String> newestId = new Catalog(repository).listBackupIds().stream().max(String::compareTo);
+        if (newestId.isPresent() && !newestId.get().equals(restoredId)) {
+            repository.store.writeFile(getDiscardFile(newestId.get()), ByteString.copyFromUtf8(restoredId));
+        }
+    }
+
+    /** Until the first backup after a restore, only the file of {@link #recordRestore} shows it. */
+    private static void requireNoLaterRestore(Catalog catalog, String newestId) throws IOException {
+        if (catalog.repository.store.readRange(getDiscardFile(newestId), 0, 1) != null) {
+            throw Failures.createRejected("an earlier backup may have been restored into the cluster after the newest one,"
+                    + " so the cluster may not have had its rows at that time; choose --backup " + newestId
+                    + ", or the backup that was restored");
+        }
+    }
+
+    /** A prune deletes the file with that backup's data. */
+    private static String getDiscardFile(String backupId) {
+        return Catalog.getDataDirectory(backupId) + "/discarded";
     }
 
     /** A repository learns of a new history only by its first backup, so the history may have begun at any time after the previous one. */

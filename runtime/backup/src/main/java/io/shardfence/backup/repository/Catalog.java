@@ -43,7 +43,7 @@ public final class Catalog {
     private static final DateTimeFormatter TIME_FORMAT =
             DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
 
-    private final Repository repository;
+    final Repository repository;
     /** The owner of a discarded backup can write its record again, so a new id must be above these too. */
     private final Set<String> discardedIds = ConcurrentHashMap.newKeySet();
 

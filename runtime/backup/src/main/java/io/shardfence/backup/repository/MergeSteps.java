@@ -119,13 +119,15 @@ public final class MergeSteps {
                 .build();
     }
 
-    /** Deletes the files of a merge that will never be published. */
+    /** Deletes the files of a merge that will never be published. They stay if it has been, in a history that the cluster has discarded. */
     public void discardMerge(MergePlan plan) throws IOException {
         if (!Layers.isMergeDirectory(plan.getBackupId(), plan.getDirectory())) {
             throw new IllegalArgumentException(
                     "'" + plan.getDirectory() + "' is not the directory of a merge of backup " + plan.getBackupId());
         }
-        repository.store.deleteDirectory(plan.getDirectory());
+        if (repository.store.listAvailableFilesWithPrefix(plan.getDirectory() + "/layer").isEmpty()) {
+            repository.store.deleteDirectory(plan.getDirectory());
+        }
     }
 
     /** Every version of the record is valid, but a merge of fewer layers must not displace one that has finished first. */

@@ -1,5 +1,6 @@
 package io.shardfence.backup.repository;
 
+import io.shardfence.protocol.wire.AbandonedMerge;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.backup.Failures;
 import io.shardfence.protocol.wire.BackupManifest;
@@ -129,6 +130,9 @@ public final class Pruner {
         // The plan's proof holds only while the backups that it keeps exist.
         if (!before.backupIds().containsAll(keptIds)) {
             throw createConcurrentPruneFailure(keptIds, before);
+        }
+        for (AbandonedMerge merge : plan.getAbandonedMergesList()) {
+            new MergeSteps(repository).discardMerge(merge.getPlan());
         }
         for (RestorePin pin : before.pins()) {
             if (plan.getUnpinnedIdsList().contains(pin.backupId())) {

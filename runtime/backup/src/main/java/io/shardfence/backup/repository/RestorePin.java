@@ -49,6 +49,14 @@ public record RestorePin(String backupId, long historyId, String clusterId, long
         repository.store.deleteFile(getFileName());
     }
 
+    /** Does nothing unless this pin exists. See {@link RestoreEndRecords}. */
+    public void replaceWithEndRecord(Repository repository) throws IOException {
+        if (repository.store.readRange(getFileName(), 0, 1) != null) {
+            RestoreEndRecords.writeRecord(repository, backupId, restoreId);
+            deleteFile(repository);
+        }
+    }
+
     private String getFileName() {
         return DIRECTORY + "/" + backupId + "." + HexFormat.of().toHexDigits(historyId) + "." + clusterId
                 + (restoreId == 0 ? "" : "~" + HexFormat.of().toHexDigits(restoreId));

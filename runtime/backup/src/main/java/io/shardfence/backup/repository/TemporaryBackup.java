@@ -33,7 +33,8 @@ public final class TemporaryBackup implements BlobReader.FileReader, Closeable {
     /** A table file takes only a small part of each run of an import, and reads the blocks at both ends in full. */
     private static final int BLOCK_BYTES = 64 << 10;
 
-    private static final int FILE_BYTES = 8 << 20;
+    public static final int FILE_BYTES = 8 << 20;
+
     private static final BlobCodec CODEC = new BlobCodec(ByteString.EMPTY);
 
     private final String id = UUID.randomUUID().toString();

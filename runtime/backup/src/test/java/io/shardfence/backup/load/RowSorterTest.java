@@ -81,6 +81,16 @@ class RowSorterTest {
                 .hasMessageContaining("rows-1, line 701:");
     }
 
+    @Test
+    void heapLimitCoversTheFilesOfAllThreads() throws IOException {
+        try (TemporaryBackup output = new TemporaryBackup(directory)) {
+            for (long limitBytes = 4 << 20; limitBytes <= 1 << 30; limitBytes *= 2) {
+                assertThat(new RowSorter(output, true, limitBytes).computeMaxHeapBytes())
+                        .isBetween(limitBytes / 16, limitBytes);
+            }
+        }
+    }
+
     private List<Map.Entry<String, String>> sortTexts(List<String> texts, boolean lastRowPrevails, long maxHeapBytes)
             throws IOException, InterruptedException {
         List<RowFile> files = new ArrayList<>();

@@ -56,6 +56,19 @@ class BackupsByTimeTest {
     }
 
     @Test
+    void restoreOfAnEarlierBackupDiscardsTheNewestOneUntilTheNextBackup() throws IOException {
+        BackupsByTime.recordRestore(repository, newestId);
+        assertThat(selectBackupId(450)).isEqualTo(newestId);
+
+        BackupsByTime.recordRestore(repository, restoredId);
+
+        assertThatThrownBy(() -> selectBackupId(450)).hasMessageContaining("--backup " + newestId);
+        assertThat(selectBackupId(350)).isEqualTo(restoredId);
+        String nextId = addManifest(500);
+        assertThat(selectBackupId(550)).isEqualTo(nextId);
+    }
+
+    @Test
     void baseOfAnotherHistoryIsRefusedInBothDirections() throws IOException {
         BackupsByTime.requireSameHistory(catalog, firstId, discardedId);
         BackupsByTime.requireSameHistory(catalog, newestId, restoredId);

@@ -1,5 +1,6 @@
 package io.shardfence.backup.repository;
 
+import io.shardfence.protocol.wire.PrunePlan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -147,7 +148,11 @@ class LayerMergeTest {
         List<Path> expectedFiles = listFiles(other.getDirectory());
         assertThat(listFiles(failed.getDirectory())).isNotEmpty();
 
-        merges.discardMerge(failed);
+        PrunePlan.Builder prune = new Pruner(repository, new Catalog(repository))
+                .planPrune(PruneSpec.newBuilder().setKeep(2).build()).toBuilder();
+        prune.addAbandonedMergesBuilder().setPlan(failed);
+        prune.addAbandonedMergesBuilder().setPlan(other);
+        new Pruner(repository, new Catalog(repository)).executePlan(prune.build());
 
         assertThat(listFiles(failed.getDirectory())).isEmpty();
         assertThat(listFiles(other.getDirectory())).isNotEmpty().isEqualTo(expectedFiles);

@@ -364,6 +364,7 @@ public final class MemoryRepository extends MemoryUploads {
                         .getPruneBuilder()
                         .addAllDeleted(task.getExecutePrune().getDeletedIdsList());
             }
+            case RELEASE_PIN -> {}
             case KIND_NOT_SET -> throw new IllegalArgumentException("the task has no kind");
         }
     }
