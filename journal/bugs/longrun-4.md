@@ -10,12 +10,14 @@
 2. The same held for a source that needs long for one file. The timeouts of a build also began at 20 s again for every file.
 3. A command that serves an import had up to 4 MiB for each server on its link, and each read a timeout of 10 s. A read that was unanswered after 1 s was requested again.
 
-**Fix.** A shard's report says whether a build has read rows, or a member has received bytes, since the previous report. It uses the field that did so for rebuilds, so an earlier coordinator follows it too. The report also names the build or transfer, and the rate. A fault of any shard is shown in preference to that.
+**Fix.** A shard's report says whether the server of a build has read from the source, or a member has received bytes, since the previous report. It uses the field that did so for rebuilds, so an earlier coordinator follows it too. The report also names the build or transfer, and the rate. A fault of any shard is shown in preference to that.
 A build's timeout is at least twice the duration of the shard's latest build. The polls of a command begin with 8 KiB, and grow while answers take under 1 s.
 
 Counting every byte would keep a job alive whose source always fails midway. So only the first ten attempts at a file count, and a fetch that a member repeats counts only beyond its earlier bytes.
 
 **Rejected.** A count of bytes in the report, compared by the coordinator: a new leader cannot tell its first report from an advance, and a count falls with every restart of a transfer.
+
+Counting only the rows of each build failed on processes. Over a link of 1.2 Mbit/s, the import of 17 MiB still exited 75, so the bytes from a command count too.
 
 **Tests.** `SlowLoadTest` and `CommandFilesTest`.
 

@@ -118,6 +118,7 @@ final class MemorySource {
 
     private final class Workers implements LoadWorkers {
         private final FakeProcess process;
+        private long readCount;
 
         Workers(FakeProcess process) {
             this.process = process;
@@ -127,7 +128,7 @@ final class MemorySource {
         public void startTask(
                 LoadSource source, RepositoryAccess access, Task task, Consumer<@Nullable Failure> onEnd) {
             for (long delayMs = 0; suppliesDataDuringDelay && delayMs < extraDelayMs; delayMs += 1_000) {
-                process.schedule(delayMs, task::recordRead);
+                process.schedule(delayMs, () -> readCount++);
             }
             process.schedule(
                     Draws.drawChance(random, failureChance / 10)
@@ -141,6 +142,11 @@ final class MemorySource {
                             onEnd.accept(new Failure(e.toString(), false));
                         }
                     });
+        }
+
+        @Override
+        public long getReadCount() {
+            return readCount;
         }
 
         @Override

@@ -16,6 +16,9 @@ public interface LoadWorkers {
     /** Runs {@code task} on another thread. {@code onEnd} runs exactly once, never within the call, and with null after a success. */
     void startTask(LoadSource source, RepositoryAccess access, Task task, Consumer<@Nullable Failure> onEnd);
 
+    /** Returns a number that rises whenever a source supplies data to any task, so that a slow source differs from a hung one. */
+    long getReadCount();
+
     /** Takes a command's answers to reads of its files. {@code onReads} gets the next reads, or none after a second. */
     void serveFiles(ServeFiles answers, Consumer<List<FileRange>> onReads);
 
@@ -30,9 +33,6 @@ public interface LoadWorkers {
 
     interface Task {
         void runTask(RowReader reader) throws IOException;
-
-        /** The worker's thread calls it whenever the source has supplied data, so that a slow source differs from a hung one. */
-        void recordRead();
     }
 
     interface RowReader {

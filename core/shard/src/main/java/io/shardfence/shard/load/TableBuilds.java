@@ -1,5 +1,6 @@
 package io.shardfence.shard.load;
 
+import java.util.Objects;
 import static io.shardfence.shard.context.QueryReplies.createReply;
 
 import io.shardfence.protocol.Repositories;
@@ -43,6 +44,7 @@ public final class TableBuilds {
     private static final class Build {
         final TableBuild task;
         final BuildReply.Builder reply;
+        long initialReadCount;
         long expiryTimeMs;
 
         Build(TableBuild task, BuildReply.Builder reply) {
@@ -81,7 +83,7 @@ public final class TableBuilds {
         } else if (build != null) {
             build.expiryTimeMs = env.scheduler().getNowMs() + IDLE_TIMEOUT_MS;
             if (request.hasSpec()) {
-                sendReply(peer, build.reply.setReadCount(build.task.getReadCount()));
+                sendReply(peer, build.reply.setReadCount(Objects.requireNonNull(workers).getReadCount() - build.initialReadCount));
             }
         } else if (request.hasSpec()) {
             startBuild(peer, request);
@@ -132,6 +134,7 @@ public final class TableBuilds {
         }
         Build build = new Build(new TableBuild(request.getSpec(), store), reply);
         build.expiryTimeMs = env.scheduler().getNowMs() + IDLE_TIMEOUT_MS;
+        build.initialReadCount = workers.getReadCount();
         builds.put(request.getBuildId(), build);
         workers.startTask(source, access.get(), build.task, failure -> {
             recordResult(build, failure);

@@ -17,7 +17,6 @@ import io.shardfence.protocol.wire.TableSpec;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,8 +31,6 @@ public final class TableBuild implements LoadWorkers.Task {
     private final RowFormat format;
     private final byte[] keyPrefix;
     private final BuiltTable.Builder result = BuiltTable.newBuilder();
-
-    private final AtomicLong readCount = new AtomicLong();
 
     private Supplier<@Nullable TableFile> finishedFile = () -> null;
     private ByteSample sample = new ByteSample();
@@ -52,16 +49,6 @@ public final class TableBuild implements LoadWorkers.Task {
     /** Makes the task end soon. Its result is then incomplete. */
     public void cancel() {
         cancelled = true;
-    }
-
-    /** Any thread may call it. */
-    public long getReadCount() {
-        return readCount.get();
-    }
-
-    @Override
-    public void recordRead() {
-        readCount.setRelease(readCount.getPlain() + 1);
     }
 
     @Override

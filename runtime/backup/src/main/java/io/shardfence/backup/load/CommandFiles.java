@@ -48,6 +48,8 @@ final class CommandFiles {
      */
     private int pollByteCount = MIN_POLL_BYTES;
 
+    private long receivedByteCount;
+
     private record Poll(String sourceId, Consumer<List<FileRange>> onReads) {}
 
     private final class Read {
@@ -72,6 +74,7 @@ final class CommandFiles {
         for (FileRange answer : answers.getRangesList()) {
             Read read = reads.remove(answer.getReadId());
             if (read != null) {
+                receivedByteCount += answer.getData().size();
                 adaptPollSize(answer.getData().size(), clockNs.getAsLong() - read.startTimeNs);
                 read.answer.complete(answer);
             }
@@ -86,6 +89,10 @@ final class CommandFiles {
         offerReads();
         CompletableFuture.delayedExecutor(POLL_TIMEOUT_MS, TimeUnit.MILLISECONDS, Runnable::run)
                 .execute(() -> expirePoll(answers.getPollId(), poll));
+    }
+
+    synchronized long getReceivedByteCount() {
+        return receivedByteCount;
     }
 
     /** Blocks as {@link BlobReader.FileReader#readRange} does. */

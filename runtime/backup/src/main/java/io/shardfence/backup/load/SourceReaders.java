@@ -1,5 +1,6 @@
 package io.shardfence.backup.load;
 
+import java.util.concurrent.atomic.LongAdder;
 import com.google.protobuf.ByteString;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.backup.Failures;
@@ -50,6 +51,7 @@ public final class SourceReaders implements LoadWorkers {
             new LinkedBlockingQueue<>(),
             SourceReaders::createThread);
     private final CommandFiles commandFiles = new CommandFiles(System::nanoTime);
+    private final LongAdder readRowCount = new LongAdder();
 
     /** The source of the latest task, unless it has failed or is idle. Only the logic thread uses it. */
     private @Nullable OpenSource current;
@@ -92,8 +94,8 @@ public final class SourceReaders implements LoadWorkers {
         }
     }
 
-    /** Tells {@code task} of each row that {@code rows} supplies. */
-    private record ReportingReader(RowReader rows, Task task) implements RowReader {
+    /** Counts the rows that {@code rows} supplies. */
+    private record CountingReader(RowReader rows, LongAdder rowCount) implements RowReader {
         @Override
         public boolean readRows(long firstPosition, long lastPosition, RowVisitor visitor) throws IOException {
             return readRows(firstPosition, ByteString.EMPTY, lastPosition, visitor);
@@ -103,7 +105,7 @@ public final class SourceReaders implements LoadWorkers {
         public boolean readRows(long firstPosition, ByteString firstKey, long lastPosition, RowVisitor visitor)
                 throws IOException {
             return rows.readRows(firstPosition, firstKey, lastPosition, (position, row) -> {
-                task.recordRead();
+                rowCount.increment();
                 return visitor.visitRow(position, row);
             });
         }
@@ -132,6 +134,12 @@ public final class SourceReaders implements LoadWorkers {
         });
     }
 
+    /** The bytes count too, because a build needs a block of each of an import's many runs before its first row. */
+    @Override
+    public long getReadCount() {
+        return readRowCount.sum() + commandFiles.getReceivedByteCount();
+    }
+
     @Override
     public void serveFiles(ServeFiles answers, Consumer<List<FileRange>> onReads) {
         commandFiles.addPoll(answers, reads -> logicExecutor.execute(() -> onReads.accept(reads)));
@@ -147,9 +155,9 @@ public final class SourceReaders implements LoadWorkers {
                         () -> onEnd.accept(timeout == null ? null : new Failure(CommandFiles.SILENCE_MESSAGE, false))));
     }
 
-    private static @Nullable Failure runTask(OpenSource opened, Task task) {
+    private @Nullable Failure runTask(OpenSource opened, Task task) {
         try {
-            task.runTask(new ReportingReader(opened.getReader().createRowReader(), task));
+            task.runTask(new CountingReader(opened.getReader().createRowReader(), readRowCount));
             return null;
         } catch (AdminException e) {
             return new Failure(
