@@ -21,4 +21,6 @@ Counting only the rows of each build failed on processes. Over a link of 1.2 Mbi
 
 **Tests.** `SlowLoadTest` and `CommandFilesTest`.
 
+The restore above now exits 0 after 415 s. The import, on which 0.7.0 exits 75, ends after 295 s. Its 13 MiB need about 95 s on that link: the builds that time out before the timeout has doubled far enough are repeated.
+
 **Cost.** A job whose attempts each fail midway ends up to ten attempts later. The polls of an import reach their full size after each server has read 8 MiB.

@@ -271,7 +271,10 @@ class JobProgressTest implements SlowWorkers.Behavior {
         submitBackup("");
         waitForJob(Job::hasEndTimeUs);
         sendRequest(repository.createRequest(
-                "merge", BeginRepositoryJobCommand.newBuilder().setMerge(MergeSpec.newBuilder().setAll(true)), 30_000));
+                "merge",
+                BeginRepositoryJobCommand.newBuilder()
+                        .setMerge(MergeSpec.newBuilder().setAll(true)),
+                30_000));
         simulation.getScheduler().runFor(5_000);
         Command.Builder pause = Command.newBuilder().setId("pause");
         pause.getUpdateJobBuilder().setJob("merge").setPaused(true);
@@ -286,7 +289,8 @@ class JobProgressTest implements SlowWorkers.Behavior {
         for (int index = 0; index < 3; index++) {
             sendRequest(repository.createRequest(
                     "prune-" + index,
-                    BeginRepositoryJobCommand.newBuilder().setPrune(PruneSpec.newBuilder().setKeep(1)),
+                    BeginRepositoryJobCommand.newBuilder()
+                            .setPrune(PruneSpec.newBuilder().setKeep(1)),
                     30_000));
             simulation.getScheduler().runFor(70_000);
         }

@@ -1,23 +1,23 @@
 package io.shardfence.simulator;
 
-import io.shardfence.protocol.wire.AdminRequest;
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.fakes.Commands;
 import io.shardfence.protocol.Topologies;
+import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.BeginRepositoryJobCommand;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.LoadSpec;
 import io.shardfence.protocol.wire.ReleasePin;
 import io.shardfence.protocol.wire.RepositoryTask;
 import io.shardfence.protocol.wire.RestoreStage;
+import io.shardfence.raft.RaftOptions;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.RuleSet;
 import io.shardfence.simulator.cluster.SimulatedCluster;
 import io.shardfence.simulator.workload.MemoryRepository;
 import io.shardfence.simulator.workload.SlowWorkers;
-import io.shardfence.raft.RaftOptions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -56,13 +56,17 @@ class RestorePinReleaseTest implements SlowWorkers.Behavior {
         source.endFaults();
         simulation.startCluster();
         Command.Builder begin = Commands.createRestoreBegin("begin", "backup", 0).toBuilder();
-        begin.getBeginRestoreBuilder().setStage(RestoreStage.RESTORE_STAGE_LOADING).setRestoreId(RESTORE_ID);
+        begin.getBeginRestoreBuilder()
+                .setStage(RestoreStage.RESTORE_STAGE_LOADING)
+                .setRestoreId(RESTORE_ID);
         simulation.requireOutcome(begin.build(), OUTCOME_STATUS_OK);
-        LoadSpec.Builder spec = LoadSpec.newBuilder().setLoadId(RESTORE_ID).setRestoreVersion(1).setFinishId("finish");
+        LoadSpec.Builder spec =
+                LoadSpec.newBuilder().setLoadId(RESTORE_ID).setRestoreVersion(1).setFinishId("finish");
         Command load = source.createCommand(JOB, BeginRepositoryJobCommand.Builder::setRestore, spec);
         AdminRequest request = repository.createRequest(JOB, load.getBeginRepositoryJob().toBuilder(), 5_000);
 
-        simulation.requireReply(done -> simulation.getOperator().getClient().client().sendAdminRequest(request, 5_000, done));
+        simulation.requireReply(
+                done -> simulation.getOperator().getClient().client().sendAdminRequest(request, 5_000, done));
         simulation.getScheduler().runFor(60_000);
 
         assertThat(simulation.readJob(JOB).hasResult()).isTrue();

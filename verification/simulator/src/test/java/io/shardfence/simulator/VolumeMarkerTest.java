@@ -10,7 +10,6 @@ import io.shardfence.client.DataResult;
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeDisk;
 import io.shardfence.fakes.FakeNetwork;
-import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.Histories;
 import io.shardfence.protocol.Users;

@@ -28,8 +28,12 @@ final class PruneDriver extends StagedDriver {
                         .build(),
                 planned -> endStage(createStep(RepositoryJobState.newBuilder()
                                 .setStage(DELETING)
-                                .setPrune(planned.getPrunePlan().toBuilder().addAllAbandonedMerges(
- context.state().abandonedMerges.listMerges(job.getRecord().getCommand().getRepository()))))
+                                .setPrune(planned.getPrunePlan().toBuilder()
+                                        .addAllAbandonedMerges(context.state()
+                                                .abandonedMerges
+                                                .listMerges(job.getRecord()
+                                                        .getCommand()
+                                                        .getRepository()))))
                         .setCommits(true)));
     }
 }

@@ -50,7 +50,9 @@ public final class AbandonedMerges {
             MergePlan plan = record.getState().getMerge();
             merges.add(AbandonedMerge.newBuilder()
                     .setRepository(record.getCommand().getRepository())
-                    .setPlan(MergePlan.newBuilder().setBackupId(plan.getBackupId()).setDirectory(plan.getDirectory()))
+                    .setPlan(MergePlan.newBuilder()
+                            .setBackupId(plan.getBackupId())
+                            .setDirectory(plan.getDirectory()))
                     .setEndTimeUs(job.getDescription().getEndTimeUs())
                     .build());
             if (merges.size() > MAX_COUNT) {

@@ -167,7 +167,8 @@ public final class VolumeActions {
     Outcome restoreVolumes(Command command) {
         ClusterHistory history = command.getVolumeRestore().getHistory();
         if (history.getWindowId() != 0 && history.getId() != Topologies.getHistoryId(state.getTopology())) {
-            restoreOutcome = beginHistory(history, command.getVolumeRestore().getExcludedNodesList(), command.getCaller());
+            restoreOutcome =
+                    beginHistory(history, command.getVolumeRestore().getExcludedNodesList(), command.getCaller());
             return restoreOutcome;
         }
         // A repetition with another id succeeds for as long as the restored hold keeps the cluster as the restore left

@@ -1,6 +1,5 @@
 package io.shardfence.shard.load;
 
-import java.util.Objects;
 import static io.shardfence.shard.context.QueryReplies.createReply;
 
 import io.shardfence.protocol.Repositories;
@@ -22,6 +21,7 @@ import io.shardfence.shard.context.JobSecrets;
 import io.shardfence.shard.state.TableBuild;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -83,7 +83,10 @@ public final class TableBuilds {
         } else if (build != null) {
             build.expiryTimeMs = env.scheduler().getNowMs() + IDLE_TIMEOUT_MS;
             if (request.hasSpec()) {
-                sendReply(peer, build.reply.setReadCount(Objects.requireNonNull(workers).getReadCount() - build.initialReadCount));
+                sendReply(
+                        peer,
+                        build.reply.setReadCount(
+                                Objects.requireNonNull(workers).getReadCount() - build.initialReadCount));
             }
         } else if (request.hasSpec()) {
             startBuild(peer, request);

@@ -1,6 +1,5 @@
 package io.shardfence.backup.job;
 
-import io.shardfence.backup.repository.RestoreEndRecords;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.backup.KeyCounter;
@@ -14,6 +13,7 @@ import io.shardfence.backup.repository.BackupReader;
 import io.shardfence.backup.repository.Catalog;
 import io.shardfence.backup.repository.ListingCheck;
 import io.shardfence.backup.repository.Repository;
+import io.shardfence.backup.repository.RestoreEndRecords;
 import io.shardfence.protocol.Repositories;
 import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.wire.BackupManifest;
@@ -84,7 +84,8 @@ public final class RepositoryRestore implements RestoreSource {
         }
         boolean isRepeated = Restores.isUnfinished(latest)
                 || (commandId != null && Restore.isIdRecorded(admin, commandId))
-                || ((isPinned || RestoreEndRecords.hasRecord(repository, latest.getBackup(), latest.getRestoreId())) && KeyCounter.hasMoreKeysThan(client, 0));
+                || ((isPinned || RestoreEndRecords.hasRecord(repository, latest.getBackup(), latest.getRestoreId()))
+                        && KeyCounter.hasMoreKeysThan(client, 0));
         return isRepeated ? Optional.of(latest.getBackup()) : Optional.empty();
     }
 

@@ -1,7 +1,5 @@
 package io.shardfence.backup.job;
 
-import io.shardfence.backup.repository.RestorePin;
-import io.shardfence.protocol.wire.ReleasePin;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.backup.ParallelTasks;
 import io.shardfence.api.backup.RowCounter;
@@ -14,6 +12,7 @@ import io.shardfence.backup.repository.LayerChecks;
 import io.shardfence.backup.repository.MergeSteps;
 import io.shardfence.backup.repository.Pruner;
 import io.shardfence.backup.repository.Repository;
+import io.shardfence.backup.repository.RestorePin;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.wire.BeginRepositoryJobCommand;
 import io.shardfence.protocol.wire.JobResult;
@@ -23,6 +22,7 @@ import io.shardfence.protocol.wire.MergeSpec;
 import io.shardfence.protocol.wire.MergeSummary;
 import io.shardfence.protocol.wire.PlanMerge;
 import io.shardfence.protocol.wire.PrunePlan;
+import io.shardfence.protocol.wire.ReleasePin;
 import io.shardfence.protocol.wire.RepositoryTask;
 import io.shardfence.protocol.wire.TaskResult;
 import io.shardfence.protocol.wire.VerifyItem;

@@ -1,12 +1,12 @@
 package io.shardfence.backup.job;
 
-import io.shardfence.backup.repository.BackupsByTime;
-import io.shardfence.backup.repository.RestoreEndRecords;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.backup.Failures;
+import io.shardfence.backup.repository.BackupsByTime;
 import io.shardfence.backup.repository.Catalog;
 import io.shardfence.backup.repository.Repository;
+import io.shardfence.backup.repository.RestoreEndRecords;
 import io.shardfence.backup.repository.RestorePin;
 import io.shardfence.protocol.Histories;
 import io.shardfence.protocol.Restores;

@@ -1,6 +1,5 @@
 package io.shardfence.backup.load;
 
-import java.util.concurrent.atomic.LongAdder;
 import com.google.protobuf.ByteString;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.backup.Failures;
@@ -27,6 +26,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

@@ -1,6 +1,5 @@
 package io.shardfence.backup.repository;
 
-import java.util.Optional;
 import com.google.protobuf.ByteString;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.backup.Failures;
@@ -11,6 +10,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BinaryOperator;
 
 /** Selects a backup by {@code --as-of}. */
@@ -65,7 +65,8 @@ public final class BackupsByTime {
 
     /** Records that the repository's own cluster restores {@code restoredId}, which discards the newest backup unless that is the same. */
     public static void recordRestore(Repository repository, String restoredId) throws IOException {
-        Optional<String> newestId = new Catalog(repository).listBackupIds().stream().max(String::compareTo);
+        Optional<String> newestId =
+                new Catalog(repository).listBackupIds().stream().max(String::compareTo);
         if (newestId.isPresent() && !newestId.get().equals(restoredId)) {
             repository.store.writeFile(getDiscardFile(newestId.get()), ByteString.copyFromUtf8(restoredId));
         }
@@ -74,9 +75,10 @@ public final class BackupsByTime {
     /** Until the first backup after a restore, only the file of {@link #recordRestore} shows it. */
     private static void requireNoLaterRestore(Catalog catalog, String newestId) throws IOException {
         if (catalog.repository.store.readRange(getDiscardFile(newestId), 0, 1) != null) {
-            throw Failures.createRejected("an earlier backup may have been restored into the cluster after the newest one,"
-                    + " so the cluster may not have had its rows at that time; choose --backup " + newestId
-                    + ", or the backup that was restored");
+            throw Failures.createRejected(
+                    "an earlier backup may have been restored into the cluster after the newest one,"
+                            + " so the cluster may not have had its rows at that time; choose --backup " + newestId
+                            + ", or the backup that was restored");
         }
     }
 

@@ -125,7 +125,10 @@ public final class MergeSteps {
             throw new IllegalArgumentException(
                     "'" + plan.getDirectory() + "' is not the directory of a merge of backup " + plan.getBackupId());
         }
-        if (repository.store.listAvailableFilesWithPrefix(plan.getDirectory() + "/layer").isEmpty()) {
+        if (repository
+                .store
+                .listAvailableFilesWithPrefix(plan.getDirectory() + "/layer")
+                .isEmpty()) {
             repository.store.deleteDirectory(plan.getDirectory());
         }
     }

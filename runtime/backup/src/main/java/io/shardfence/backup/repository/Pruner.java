@@ -1,8 +1,8 @@
 package io.shardfence.backup.repository;
 
-import io.shardfence.protocol.wire.AbandonedMerge;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.backup.Failures;
+import io.shardfence.protocol.wire.AbandonedMerge;
 import io.shardfence.protocol.wire.BackupManifest;
 import io.shardfence.protocol.wire.LayerFindings;
 import io.shardfence.protocol.wire.PinSummary;

@@ -28,6 +28,7 @@ public final class RestoreEndRecords {
     }
 
     private static String getFileName(String backupId, long restoreId) {
-        return Catalog.getDataDirectory(backupId) + "/restored-" + HexFormat.of().toHexDigits(restoreId);
+        return Catalog.getDataDirectory(backupId) + "/restored-"
+                + HexFormat.of().toHexDigits(restoreId);
     }
 }

@@ -1,6 +1,5 @@
 package io.shardfence.backup.repository;
 
-import io.shardfence.protocol.wire.PrunePlan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -27,6 +26,7 @@ import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.PlanMerge;
 import io.shardfence.protocol.wire.PrepareBackup;
 import io.shardfence.protocol.wire.PreparedBackup;
+import io.shardfence.protocol.wire.PrunePlan;
 import io.shardfence.protocol.wire.PruneSpec;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.ShardCut;
