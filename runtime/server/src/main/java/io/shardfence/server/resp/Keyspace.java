@@ -38,7 +38,7 @@ interface Keyspace {
 
     void pollServerTimes();
 
-    void scanKeys(ScanKeys scan, Consumer<QueryResult> callback);
+    void scanKeys(ScanKeys scan, long timeoutMs, Consumer<QueryResult> callback);
 
     /** See {@link ClusterClient#estimateRowCount}. */
     void estimateRowCount(long timeoutMs, Consumer<QueryResult> callback);
@@ -91,8 +91,8 @@ interface Keyspace {
             }
 
             @Override
-            public void scanKeys(ScanKeys scan, Consumer<QueryResult> callback) {
-                client.scanKeys(scan, TIMEOUT_MS, callback);
+            public void scanKeys(ScanKeys scan, long timeoutMs, Consumer<QueryResult> callback) {
+                client.scanKeys(scan, timeoutMs, callback);
             }
 
             @Override

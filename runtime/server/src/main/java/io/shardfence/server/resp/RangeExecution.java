@@ -93,7 +93,7 @@ final class RangeExecution extends QueryExecution {
                 : Math.min(KEY_PAGE_BYTES, request.getMaxKeyCount() * Limits.MAX_KEY_BYTES);
         if (window.getMemory().reserveBytes(pageBytes)) {
             recordReservation(pageBytes);
-            keyspace.scanKeys(request, beginFetch(window));
+            keyspace.scanKeys(request, Keyspace.TIMEOUT_MS, beginFetch(window));
         }
         return null;
     }

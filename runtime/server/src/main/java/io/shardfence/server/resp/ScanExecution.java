@@ -11,8 +11,10 @@ import io.shardfence.protocol.wire.ScanKeys;
 import io.shardfence.protocol.wire.ShardQueryReply;
 import io.shardfence.routing.QueryResult;
 import io.shardfence.transport.MemoryBudget;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** SCAN. See {@link ScannedKeys} for its cursor. */
@@ -23,6 +25,9 @@ final class ScanExecution extends QueryExecution {
     private static final int MAX_KEY_COUNT = 1_000;
     /** A page ends where its shard's ownership does, so a sparse keyspace on a fragmented map needs many. */
     private static final int MAX_PAGE_COUNT = 64;
+
+    /** No optional page begins later than this, and each ends by {@link Keyspace#TIMEOUT_MS} after the start of the call. */
+    private static final long MAX_PAGE_START_MS = Keyspace.TIMEOUT_MS / 2;
 
     /** Such a page fits the bytes that every connection may hold, so it does not queue behind stalled connections. */
     private static final int SMALL_PAGE_KEY_COUNT = MemoryBudget.GUARANTEED_BYTES / 2 / Limits.MAX_KEY_BYTES;
@@ -46,8 +51,11 @@ final class ScanExecution extends QueryExecution {
 
     private long firstBucket;
     private boolean memoryShort;
+    private boolean hasAdvanced;
     private int scannedCount;
     private int pageCount;
+    private OptionalLong startNs = OptionalLong.empty();
+    private long elapsedMs;
 
     private ScanExecution(Keyspace keyspace, long cursor, int keyCount, GlobPattern pattern) {
         this.keyspace = keyspace;
@@ -113,6 +121,9 @@ final class ScanExecution extends QueryExecution {
     @Override
     @Nullable
     Reply advanceQuery(OperationWindow window, @Nullable QueryResult result) {
+        long nowNs = window.getOutageClock().getNowNs();
+        startNs = OptionalLong.of(startNs.orElse(nowNs));
+        elapsedMs = TimeUnit.NANOSECONDS.toMillis(nowNs - startNs.getAsLong());
         Reply reply = result == null ? null : addPage(result);
         if (reply != null) {
             return reply;
@@ -122,6 +133,8 @@ final class ScanExecution extends QueryExecution {
             keyspace.findCursor(ScannedKeys.getHandle(cursor), beginFetch(window));
         } else if (tagStart != null && nextRow.getPosition() != tagStart.getPosition()) {
             return keys.createReplyBefore(ScannedKeys.BUCKET_COUNT);
+        } else if (elapsedMs >= MAX_PAGE_START_MS && canReply()) {
+            return createPartialReply();
         } else {
             fetchPage(window, nextRow);
         }
@@ -156,7 +169,7 @@ final class ScanExecution extends QueryExecution {
             if (tagStart != null) {
                 scan.setEndKey(getPrefixEnd(tagStart.getKey()));
             }
-            keyspace.scanKeys(scan.build(), beginFetch(window));
+            keyspace.scanKeys(scan.build(), Keyspace.TIMEOUT_MS - (canReply() ? elapsedMs : 0), beginFetch(window));
         }
     }
 
@@ -180,7 +193,8 @@ final class ScanExecution extends QueryExecution {
             return Reply.createError("ERR cursor expired: the router that returned " + cursor
                     + " has restarted or forgotten it; scan again from 0");
         } else if (!result.isOk()) {
-            return createFailureReply(result);
+            // The next call begins with this page, and gives it the whole timeout.
+            return canReply() ? createPartialReply() : createFailureReply(result);
         }
         ShardQueryReply page = result.reply();
         if (nextRow == null) {
@@ -198,15 +212,28 @@ final class ScanExecution extends QueryExecution {
             return keys.createReplyBefore(ScannedKeys.BUCKET_COUNT);
         }
         nextRow = next;
-        long nextBucket = ScannedKeys.getBucket(next.getPosition());
-        if (nextBucket > firstBucket) {
-            return hasEnoughKeys() ? keys.createReplyBefore(nextBucket) : null;
-        }
-        // A small tag comes whole, whatever COUNT and its values are, because a handle can expire.
-        boolean isLargeTag = scannedCount >= MAX_KEY_COUNT || ScannedKeys.hasHandle(cursor);
-        return isLargeTag && (memoryShort || scannedCount >= MAX_KEY_COUNT || pageCount >= MAX_PAGE_COUNT)
-                ? keys.createReplyWithHandle(keyspace.saveCursor(next))
-                : null;
+        hasAdvanced = true;
+        boolean isFull = ScannedKeys.getBucket(next.getPosition()) > firstBucket
+                ? hasEnoughKeys()
+                : memoryShort || scannedCount >= MAX_KEY_COUNT || pageCount >= MAX_PAGE_COUNT;
+        return isFull && canReply() ? createPartialReply() : null;
+    }
+
+    /** Returns whether the call can end with a later cursor. A small tag comes whole, whatever COUNT and its values are, because a handle can expire. */
+    private boolean canReply() {
+        return hasAdvanced
+                && (getNextBucket() > firstBucket || scannedCount >= MAX_KEY_COUNT || ScannedKeys.hasHandle(cursor));
+    }
+
+    /** Requires {@link #canReply}. */
+    private Reply createPartialReply() {
+        return getNextBucket() > firstBucket
+                ? keys.createReplyBefore(getNextBucket())
+                : keys.createReplyWithHandle(keyspace.saveCursor(Objects.requireNonNull(nextRow)));
+    }
+
+    private long getNextBucket() {
+        return ScannedKeys.getBucket(Objects.requireNonNull(nextRow).getPosition());
     }
 
     /**

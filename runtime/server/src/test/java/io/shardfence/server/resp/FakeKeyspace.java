@@ -142,7 +142,8 @@ final class FakeKeyspace implements Keyspace {
     }
 
     @Override
-    public void scanKeys(ScanKeys scan, Consumer<QueryResult> callback) {
+    public void scanKeys(ScanKeys scan, long timeoutMs, Consumer<QueryResult> callback) {
+        lastTimeoutMs = timeoutMs;
         pending.add(() -> {
             if (failsScans) {
                 callback.accept(new QueryResult(
