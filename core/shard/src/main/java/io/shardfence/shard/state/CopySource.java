@@ -131,9 +131,10 @@ public final class CopySource {
 
     /** Estimates the bytes of the changes that follow {@code cursor}. */
     public long estimateChangeBytes(CopyCursor cursor) {
-        if (!cursor.getDeleteCursor().isEmpty()) {
-            return state.rules.getMaxPageBytes();
-        }
+        return cursor.getDeleteCursor().isEmpty() ? estimateWriteBytes(cursor) : state.rules.getMaxPageBytes();
+    }
+
+    private long estimateWriteBytes(CopyCursor cursor) {
         RecentChanges recent = copy.recentChanges;
         if (recent != null && cursor.getChangeCount() >= recent.getFirstIndex()) {
             return recent.getByteCount();
@@ -142,17 +143,30 @@ public final class CopySource {
         return Math.min(copy.byteCount + Math.max(0, copy.growthBytes), changeCount * copy.getMeanChangeBytes());
     }
 
-    /** As {@link #estimateChangeBytes}, but a key that was written repeatedly during a hold counts once. */
+    /**
+     * As {@link #estimateChangeBytes}, but for reports, which are summed over thousands of copies. A key that was written repeatedly during
+     * a hold counts once, and pending delete records count with the copy's share of them.
+     */
     public long estimateBacklogBytes(CopyCursor cursor) {
-        long byteCount = estimateChangeBytes(cursor);
-        return copy.changeSample == null || !cursor.getDeleteCursor().isEmpty()
+        long byteCount = estimateWriteBytes(cursor);
+        return estimateDeleteRecordBytes(cursor) + (copy.changeSample == null
                 ? byteCount
                 : Math.min(
                         byteCount,
                         Math.max(
                                 1,
                                 copy.changeSample.estimateBytesFrom(
-                                        cursor.getChangeCount(), copy.getMeanChangeBytes())));
+                                        cursor.getChangeCount(), copy.getMeanChangeBytes()))));
+    }
+
+    /** The result is positive while records are pending, because the coordinator takes a backlog of 0 for a copy with nothing to send. */
+    private long estimateDeleteRecordBytes(CopyCursor cursor) {
+        if (cursor.getDeleteCursor().isEmpty()) {
+            return 0;
+        }
+        double share = Math.min(1, (double) copy.byteCount / (double) Math.max(1, state.getByteCount()));
+        long byteCount = (long) (share * (double) state.deleteRecords.getByteCount());
+        return Math.max(1, Math.min(state.rules.getMaxPageBytes(), byteCount));
     }
 
     /** The recipient has all but the latest changes, so earlier ones no longer count in {@link #estimateBacklogBytes}. */

@@ -49,6 +49,10 @@ final class DeleteRecords {
         return List.copyOf(versions.keySet());
     }
 
+    long getByteCount() {
+        return versions.values().stream().mapToLong(StoredDeleteVersion.Builder::getByteCount).sum();
+    }
+
     /** Returns a row version that no record exceeds. */
     int getMaxVersion() {
         return Math.max(state.getRowFormat().getVersion(), versions.isEmpty() ? 0 : versions.lastKey());

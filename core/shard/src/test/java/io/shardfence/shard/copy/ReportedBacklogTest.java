@@ -9,6 +9,7 @@ import io.shardfence.protocol.wire.CopyReport;
 import io.shardfence.protocol.wire.CopyRequest;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.MovePhase;
+import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.shard.context.Proposals;
 import io.shardfence.shard.node.ScriptedReplica;
 import io.shardfence.shard.node.ScriptedServer;
@@ -24,7 +25,7 @@ class ReportedBacklogTest {
 
     private final ScriptedServer server = new ScriptedServer();
     private final ScriptedShard donor = new ScriptedShard(0, server.scheduler);
-    private final CopySender sender;
+    private CopySender sender;
     /** As in a large map, the keys of the copy have nearly the same position. */
     private final List<String> keys = Stream.iterate(0, index -> index + 1)
             .map(index -> "key" + index)
@@ -34,7 +35,7 @@ class ReportedBacklogTest {
 
     private long sequence;
 
-    ReportedBacklogTest() {
+    private void pauseScannedCopy() {
         rewriteRows(ROW_COUNT, 1);
         applyMove(1);
         ScriptedReplica replica = new ScriptedReplica();
@@ -56,6 +57,7 @@ class ReportedBacklogTest {
 
     @Test
     void hotKeysCountOnce() {
+        pauseScannedCopy();
         rewriteRows(10, 100);
 
         assertThat(getRemainingShare()).isBetween(0.005, 0.02);
@@ -63,9 +65,22 @@ class ReportedBacklogTest {
 
     @Test
     void distinctKeysAllCount() {
+        pauseScannedCopy();
         rewriteRows(ROW_COUNT / 2, 1);
 
         assertThat(getRemainingShare()).isBetween(0.3, 0.7);
+    }
+
+    @Test
+    void pendingDeleteRecordsCountWithTheirSize() {
+        donor.rowVersion = 1;
+        donor.applyDirective();
+        rewriteRows(1, 1);
+        donor.writeRow(ScriptedShard.createWrite(sequence++, keys.get(0), "").setKind(OperationKind.OPERATION_KIND_DELETE));
+
+        pauseScannedCopy();
+
+        assertThat(describeProgress().getRemainingByteCount()).isBetween(1L, 100L);
     }
 
     private void applyMove(long moveId) {
