@@ -9,7 +9,7 @@ A model ran 8b5df027 as separate processes, on 8 cores of a shared machine whose
 With 4,000 and with 10,000 shards on three servers, the second backup uploaded every shard and then failed, because no server answered. Peak resident memory rose from 0.8 to 1.6 GiB. The full backups before them succeeded. Both failures were at a load average above 200. A third run, with 4,000 shards on one server, passed.
 
 That run's server had 107 `CollectParts` tasks and 1,819 threads at once. The job starts one such task for each 32 shards without a limit, and each starts threads of its own, which probably starve the event loop.
-By reading, each also keeps every part of every layer of the base, so many layers could exhaust the heap. It is not fixed here.
+By reading, each also keeps every part of every layer of the base, so many layers could exhaust the heap. It was [fixed later](../bugs/extreme-1.md), as were the [long `SCAN` call](../bugs/slow-scan-call.md) and the [wrong `bytes_total`](../bugs/reshard-bytes-total.md) below.
 
 ## The hour on nearly full disks
 

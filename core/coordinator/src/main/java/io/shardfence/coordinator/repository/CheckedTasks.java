@@ -49,8 +49,9 @@ final class CheckedTasks {
         int serverCount = (int) topology.getNodesList().stream()
                 .filter(node -> node.getRole() == NodeRole.NODE_ROLE_SERVER)
                 .count();
-        return readsRows
-                ? Math.min(topology.getShardsCount(), VerifyDriver.ITEMS_PER_SERVER * serverCount)
-                : Repositories.countGroups(topology.getShardsCount());
+        // Each item decodes every layer, so more items than the servers run at a time would only repeat that.
+        return Math.min(
+                readsRows ? topology.getShardsCount() : Repositories.countGroups(topology.getShardsCount()),
+                VerifyDriver.ITEMS_PER_SERVER * serverCount);
     }
 }

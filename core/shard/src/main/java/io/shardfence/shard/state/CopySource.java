@@ -149,14 +149,15 @@ public final class CopySource {
      */
     public long estimateBacklogBytes(CopyCursor cursor) {
         long byteCount = estimateWriteBytes(cursor);
-        return estimateDeleteRecordBytes(cursor) + (copy.changeSample == null
-                ? byteCount
-                : Math.min(
-                        byteCount,
-                        Math.max(
-                                1,
-                                copy.changeSample.estimateBytesFrom(
-                                        cursor.getChangeCount(), copy.getMeanChangeBytes()))));
+        return estimateDeleteRecordBytes(cursor)
+                + (copy.changeSample == null
+                        ? byteCount
+                        : Math.min(
+                                byteCount,
+                                Math.max(
+                                        1,
+                                        copy.changeSample.estimateBytesFrom(
+                                                cursor.getChangeCount(), copy.getMeanChangeBytes()))));
     }
 
     /** The result is positive while records are pending, because the coordinator takes a backlog of 0 for a copy with nothing to send. */

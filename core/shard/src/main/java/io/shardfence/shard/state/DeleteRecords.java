@@ -50,7 +50,9 @@ final class DeleteRecords {
     }
 
     long getByteCount() {
-        return versions.values().stream().mapToLong(StoredDeleteVersion.Builder::getByteCount).sum();
+        return versions.values().stream()
+                .mapToLong(StoredDeleteVersion.Builder::getByteCount)
+                .sum();
     }
 
     /** Returns a row version that no record exceeds. */

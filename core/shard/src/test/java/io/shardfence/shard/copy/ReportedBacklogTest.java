@@ -76,7 +76,8 @@ class ReportedBacklogTest {
         donor.rowVersion = 1;
         donor.applyDirective();
         rewriteRows(1, 1);
-        donor.writeRow(ScriptedShard.createWrite(sequence++, keys.get(0), "").setKind(OperationKind.OPERATION_KIND_DELETE));
+        donor.writeRow(
+                ScriptedShard.createWrite(sequence++, keys.get(0), "").setKind(OperationKind.OPERATION_KIND_DELETE));
 
         pauseScannedCopy();
 

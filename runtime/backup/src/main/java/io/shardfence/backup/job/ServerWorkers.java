@@ -43,6 +43,9 @@ public final class ServerWorkers implements BackupWorkers {
     /** Each upload holds up to three files in memory. */
     private static final int MAX_FILE_BYTES = 32 << 20;
 
+    private static final String MISSING_MARKER =
+            " lacks a file that the command has written; does this server see a copy?";
+
     private final ClusterFile clusterFile;
     private final Executor logicExecutor;
 
@@ -55,8 +58,10 @@ public final class ServerWorkers implements BackupWorkers {
 
     private final MergeSlots mergeSlots = new MergeSlots();
 
-    /** For the other tasks, which must not wait for one that hangs on another repository. {@code ServerTasks} bounds their number. They are short and have timeouts, so they run at normal priority. */
+    /** For the other tasks, which must not wait for one that hangs on another repository. {@link #shareQueues} bounds the numerous kinds. They are short and have timeouts, so they run at normal priority. */
     private final ExecutorService taskThreads = Executors.newCachedThreadPool(ServerWorkers::createTaskThread);
+
+    private final TaskQueues shareQueues;
 
     private final SharedRepository sharedRepository = new SharedRepository();
 
@@ -70,6 +75,7 @@ public final class ServerWorkers implements BackupWorkers {
     public ServerWorkers(ClusterFile clusterFile, Executor logicExecutor) {
         this.clusterFile = clusterFile;
         this.logicExecutor = logicExecutor;
+        shareQueues = new TaskQueues(logicExecutor);
     }
 
     @Override
@@ -101,6 +107,21 @@ public final class ServerWorkers implements BackupWorkers {
 
     @Override
     public Scheduler.Cancellable startTask(RepositoryTask task, BiConsumer<WorkProgress, TaskResult> listener) {
+        // A job sends these for all shards at once, so their number grows with the shards of a server.
+        boolean checksShare = task.hasCollectParts()
+                || (task.hasCheckLayers() && !task.getCheckLayers().getReadsRows());
+        if (!checksShare) {
+            return submitTask(task, listener);
+        }
+        return shareQueues.addTask(
+                task.getRepository().getLocation(),
+                onEnd -> submitTask(task, (progress, result) -> {
+                    onEnd.run();
+                    listener.accept(progress, result);
+                }));
+    }
+
+    private Scheduler.Cancellable submitTask(RepositoryTask task, BiConsumer<WorkProgress, TaskResult> listener) {
         AtomicReference<TaskResult> result = new AtomicReference<>(TaskResult.getDefaultInstance());
         boolean verifies = task.hasVerifyItem() || task.getCheckLayers().getReadsRows();
         Work work = (repository, reporter) -> {
@@ -149,9 +170,7 @@ public final class ServerWorkers implements BackupWorkers {
         AtomicBoolean cancelled = new AtomicBoolean();
         Consumer<WorkProgress.Builder> reporter = progress -> logicExecutor.execute(() -> {
             if (!cancelled.get()) {
-                if (!progress.getFailure().isEmpty()) {
-                    LOG.warn("work on a backup failed: {}", progress.getFailure());
-                }
+                logFailure(access, progress.getFailure());
                 listener.accept(progress.build());
             }
         });
@@ -162,6 +181,17 @@ public final class ServerWorkers implements BackupWorkers {
             // An interrupt closes the thread's file, which waits for the repository.
             var unused = CompletableFuture.runAsync(() -> future.cancel(true));
         };
+    }
+
+    /** Work that a former leader has started can outlast its job, whose end deletes the marker. Only a running job can tell this from a copy, and reports it. */
+    private static void logFailure(RepositoryAccess access, String failure) {
+        if (failure.contains(MISSING_MARKER)) {
+            LOG.info(
+                    "skipped work on {}: the job has ended, or its marker file is not visible here",
+                    access.getLocation());
+        } else if (!failure.isEmpty()) {
+            LOG.warn("work on a backup failed: {}", failure);
+        }
     }
 
     @SuppressWarnings("ThreadPriorityCheck") // Compression must not delay the logic thread on a busy core.
@@ -221,8 +251,7 @@ public final class ServerWorkers implements BackupWorkers {
                 if (shared.isEmpty()
                         && !access.getMarker().isEmpty()
                         && !JobMarkers.hasMarker(entry.repository, access.getMarker())) {
-                    return createMissingRepository(access.getLocation()
-                            + " lacks a file that the command has written; does this server see a copy?");
+                    return createMissingRepository(access.getLocation() + MISSING_MARKER);
                 } else if (shared.isEmpty() && sharesRepository) {
                     entry.share();
                 }

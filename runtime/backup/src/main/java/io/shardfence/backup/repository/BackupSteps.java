@@ -110,15 +110,12 @@ public final class BackupSteps {
         }
         try {
             if (request.getHasBase()) {
-                List<PartSummary> baseParts = FileCheck.listParts(
-                        repository, pending.get().getManifest().getLayersList());
-                new VerificationRecords(repository)
-                        .requireNoDamage(FileCheck.checkParts(
-                                repository,
-                                FileCheck.selectShare(
-                                        baseParts,
-                                        request.getGroup(),
-                                        Repositories.countGroups(request.getShardCount()))));
+                List<PartSummary> baseParts = FileCheck.listShare(
+                        repository,
+                        pending.get().getManifest().getLayersList(),
+                        request.getGroup(),
+                        Repositories.countGroups(request.getShardCount()));
+                new VerificationRecords(repository).requireNoDamage(FileCheck.checkParts(repository, baseParts));
             }
         } catch (AdminException e) {
             return Optional.of(e.getOutcome().getReason());

@@ -54,8 +54,8 @@ public final class BackupVerifier {
             }
             return counter;
         }
-        List<PartSummary> parts = FileCheck.listParts(repository, manifest.getLayersList());
-        List<PartSummary> share = selectShare(parts, item);
+        List<PartSummary> share =
+                FileCheck.listShare(repository, manifest.getLayersList(), item.getIndex(), item.getItemCount());
         List<PartSummary> damagedParts = FileCheck.checkParts(repository, share);
         if (item.getSpec().getQuick()) {
             records.requireNoDamage(damagedParts);

@@ -38,13 +38,22 @@ public final class FileCheck {
 
     /** Each part has only the first of its chunk ranges, because those of all layers can take gigabytes. */
     static List<PartSummary> listParts(Repository repository, List<BlobReference> layers) throws IOException {
+        return listShare(repository, layers, 0, 1);
+    }
+
+    /** Returns what {@link #selectShare} selects of {@link #listParts}, but holds only one whole layer at a time. */
+    static List<PartSummary> listShare(Repository repository, List<BlobReference> layers, int index, int shareCount)
+            throws IOException {
         List<PartSummary> parts = new ArrayList<>();
+        int partIndex = 0;
         for (BlobReference layer : layers) {
             for (PartSummary part : Layers.readLayer(repository, layer).getPartsList()) {
-                parts.add(part.toBuilder()
-                        .clearChunks()
-                        .addAllChunks(part.getChunksList().subList(0, Math.min(1, part.getChunksCount())))
-                        .build());
+                if (partIndex++ % shareCount == index) {
+                    parts.add(part.toBuilder()
+                            .clearChunks()
+                            .addAllChunks(part.getChunksList().subList(0, Math.min(1, part.getChunksCount())))
+                            .build());
+                }
             }
         }
         return parts;

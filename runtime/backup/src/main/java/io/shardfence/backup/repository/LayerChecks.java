@@ -50,8 +50,7 @@ public final class LayerChecks {
             List<PartSummary> share;
             List<PartSummary> damagedParts;
             try {
-                share = FileCheck.selectShare(
-                        FileCheck.listParts(repository, List.of(layer)), item.getIndex(), item.getItemCount());
+                share = FileCheck.listShare(repository, List.of(layer), item.getIndex(), item.getItemCount());
                 damagedParts = FileCheck.checkParts(repository, share);
             } catch (AdminException e) {
                 finding.setFileDamage(e.getOutcome().getReason());
