@@ -48,9 +48,7 @@ final class ClaimMonitor {
     void onTick(Topology topology) {
         long nowMs = env.scheduler().getNowMs();
         if (hasNewClaims && nowMs >= nextComparisonMs) {
-            hasNewClaims = false;
-            nextComparisonMs = nowMs + MIN_COMPARISON_INTERVAL_MS;
-            outdatedVersions = RecoveredMap.findOutdatedClaims(addLostSplits(topology), claims);
+            compareClaims(addLostSplits(topology));
         }
         // A correction that was sent before the rollback can still end a doubt, so an outdated shard gets every
         // request.
@@ -60,6 +58,17 @@ final class ClaimMonitor {
                 .filter(shard ->
                         outdatedVersions.containsKey(shard) || nowMs >= refreshTimesMs.getOrDefault(shard, nowMs));
         pacer.takeDueTargets(dueShards, nowMs).forEach(shard -> sendRequest(topology, shard));
+    }
+
+    /** With a million hints that outlasts the coordinators' failure timeout, so it runs in the background. */
+    private void compareClaims(Topology topology) {
+        hasNewClaims = false;
+        nextComparisonMs = Long.MAX_VALUE;
+        Map<Integer, ShardInventory> comparedClaims = new TreeMap<>(claims);
+        env.scheduler().computeInBackground(() -> RecoveredMap.findOutdatedClaims(topology, comparedClaims), result -> {
+            outdatedVersions = result;
+            nextComparisonMs = env.scheduler().getNowMs() + MIN_COMPARISON_INTERVAL_MS;
+        });
     }
 
     private Topology addLostSplits(Topology topology) {

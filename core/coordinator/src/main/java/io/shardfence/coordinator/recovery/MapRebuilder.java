@@ -40,6 +40,7 @@ final class MapRebuilder {
     private final RequestPacer pacer = new RequestPacer();
     private final Map<Integer, ShardInventory> inventories = new TreeMap<>();
     private @Nullable Progress<RecoveredMap> map;
+    private boolean isAssembling;
     private long assemblyTimeMs;
     private boolean acceptsDataLoss;
     private int nextChunk;
@@ -70,7 +71,7 @@ final class MapRebuilder {
                 || fence.getTerm() != 0
                 || fence.getChunkCount() > topology.getChunkCount()) {
             outdated = true;
-        } else if (fence.getHistoryNumber() == topology.getHistoryNumber() && map == null) {
+        } else if (fence.getHistoryNumber() == topology.getHistoryNumber() && map == null && !isAssembling) {
             inventories.put(inventory.getShard(), inventory);
         }
     }
@@ -91,7 +92,7 @@ final class MapRebuilder {
         if (outdated) {
             return new Progress.Waiting<>("the shards have changed since the recovery began");
         }
-        if (map == null) {
+        if (map == null && !isAssembling) {
             List<Integer> missingShards = topology.getShardsList().stream()
                     .filter(shard -> shard.getStatus() != ShardStatus.SHARD_STATUS_FORMING)
                     .map(ShardInfo::getId)
@@ -104,19 +105,36 @@ final class MapRebuilder {
                         "waiting for the shards " + Progress.formatList(missingShards)
                                 + " to log the new history. If that lasts, start their servers; `status` shows what they wait for");
             }
-            List<ChunkTransfer> loggedArrivals = inventories.values().stream()
-                    .flatMap(inventory ->
-                            arrivals.listArrivals(inventory.getShard(), inventory.getMapVersion()).stream())
-                    .toList();
-            map = RecoveredMap.assemble(topology, inventories, loggedArrivals, acceptsDataLoss);
-            assemblyTimeMs = env.scheduler().getNowMs();
-            inventories.clear();
+            assembleMap();
+        }
+        if (map == null) {
+            return new Progress.Waiting<>("comparing the shards' chunks");
         }
         if (map instanceof Progress.Done<RecoveredMap> done) {
             logNextStep(done.result());
             return new Progress.Waiting<>("logging the chunk map");
         }
         return map;
+    }
+
+    /** With millions of hints that outlasts the coordinators' failure timeout, so it runs in the background. */
+    private void assembleMap() {
+        List<ChunkTransfer> loggedArrivals = inventories.values().stream()
+                .flatMap(inventory -> arrivals.listArrivals(inventory.getShard(), inventory.getMapVersion()).stream())
+                .toList();
+        Map<Integer, ShardInventory> assembledInventories = new TreeMap<>(inventories);
+        inventories.clear();
+        boolean isConfirmed = acceptsDataLoss;
+        isAssembling = true;
+        env.scheduler()
+                .computeInBackground(
+                        () -> RecoveredMap.assemble(topology, assembledInventories, loggedArrivals, isConfirmed),
+                        result -> {
+                            isAssembling = false;
+                            // A request may have confirmed the loss meanwhile. The shards are then read again.
+                            map = result instanceof Progress.Refused && isConfirmed != acceptsDataLoss ? null : result;
+                            assemblyTimeMs = env.scheduler().getNowMs();
+                        });
     }
 
     private void sendFence(int shard) {
