@@ -13,4 +13,4 @@ The donor's rows go to `FILE.outdated`, because a donor beside rolled-back coord
 
 **Cost.** Each salvage sends one request to every replica of the cluster. A server that hangs delays it by one timeout for each 256 shards.
 
-**Limits.** A recipient that does not answer outdates nothing, and its own salvage exits 3. The order is that of the shards' map versions, which further moves under the rolled-back coordinators can reverse. Both sets of rows are still saved then.
+**Limits.** A recipient that does not answer outdates nothing, and its own salvage exits 3. After further moves under the rolled-back coordinators, [both files can have the range](arrivals-3.md).

@@ -24,7 +24,7 @@
 **Wrong guess.** The third row was left out at first, as too rare. `OutdatedRowsSeedsTest` failed on it in 2 of its first 80 seeds. The stricter `RecoveryOrdersTest` found nothing in its 27 seeds, nor in 150 others after the fix, because its balancer moves each chunk only once.
 
 **Costs,** counted and not timed. A commit writes one more key of about 50 bytes on each coordinator, which is never deleted, like the history. A donor keeps one hint for each range that it gave away, instead of one for each run of them.
-That is at most one for each chunk, and a redirect covers fewer chunks. An inventory grows by up to 2 MiB, and a recovery holds all of them in memory. That was not measured on a large cluster.
+That is at most one for each chunk, and a redirect covers fewer chunks. An inventory grows by up to 2 MiB, and a recovery holds all of them in memory. [A later check](check-0.8-claims.md) has measured that.
 
 **Limits.**
 

@@ -193,6 +193,7 @@ public final class SalvageCommand extends ClusterCommand {
                 .map(info -> createReaders(client, topology, info))
                 .toList();
         return LaterClaims.readClaims(
+                sources.listReaders(),
                 readersByShard,
                 Math.max(sources.getMapVersion(), hasLoggedRollback(status) ? 0 : status.getMapVersion()));
     }
@@ -223,7 +224,7 @@ public final class SalvageCommand extends ClusterCommand {
         }
         warnings.add(
                 "the coordinator has lost committed entries, so the file has the chunks that the shard itself claims;"
-                        + " a chunk that was moving may be in no shard's file, or in two if the other shard does not answer");
+                        + " a chunk that was moving may be in no shard's file, or in two if the other shard does not answer or chunks have moved since");
         return OwnedRanges.readFromReplica(sources.listReaders().get(0));
     }
 

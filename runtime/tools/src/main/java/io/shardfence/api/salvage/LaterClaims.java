@@ -13,26 +13,38 @@ import java.util.stream.IntStream;
 
 /**
  * The positions that have moved on from a shard in entries which it and the coordinators have lost. A donor that lacks a commit has applied
- * no later one either, so of two shards that claim a position, the one with the higher map version has received it last.
+ * no later one either, so only shards with a higher map version are read. Rolled-back coordinators reuse the lost versions, and can raise a
+ * donor's above its recipient's, so the versions at which the two have received a position decide.
  */
 public record LaterClaims(PositionSet positions) {
     /** Bounds the pending requests. A silent server costs one timeout for each batch. */
     private static final int BATCH_SHARD_COUNT = 256;
 
-    /** Reads the claims of the shards above {@code mapVersion}. Each element of {@code readersByShard} has one shard's replicas by node. */
-    public static LaterClaims readClaims(List<Map<String, ReplicaReader>> readersByShard, long mapVersion)
+    private record Claim(PositionSet positions, long mapVersion) {}
+
+    /** Reads the claims of the shards above {@code mapVersion}. {@code ownReaders} are the salvaged shard's replicas that answer, the
+     * newest first. Each element of {@code readersByShard} has another shard's replicas by node. */
+    public static LaterClaims readClaims(List<ReplicaReader> ownReaders, List<Map<String, ReplicaReader>> readersByShard, long mapVersion)
             throws InterruptedException {
-        List<PositionSet> claims = new ArrayList<>();
+        List<Claim> claims = new ArrayList<>();
         for (int start = 0; start < readersByShard.size(); start += BATCH_SHARD_COUNT) {
             var batch = readersByShard.subList(start, Math.min(readersByShard.size(), start + BATCH_SHARD_COUNT));
             var probes = batch.stream().map(LaterClaims::probeMapVersions).toList();
             for (int index = 0; index < batch.size(); index++) {
                 if (probes.get(index).stream().anyMatch(version -> version.join() > mapVersion)) {
-                    claims.add(readClaim(batch.get(index), mapVersion));
+                    claims.addAll(readShardClaims(batch.get(index), mapVersion));
                 }
             }
         }
-        return new LaterClaims(PositionSet.createUnion(claims));
+        PositionSet laterPositions = collectPositionsAfter(claims, -1);
+        List<Claim> ownClaims = claims.isEmpty() || ownReaders.isEmpty() ? List.of() : readReplicaClaims(ownReaders.get(0));
+        for (Claim ownClaim : ownClaims) {
+            if (!ownClaim.positions().retainAll(laterPositions).isEmpty()) {
+                laterPositions = laterPositions.removeAll(
+                        ownClaim.positions().removeAll(collectPositionsAfter(claims, ownClaim.mapVersion())));
+            }
+        }
+        return new LaterClaims(laterPositions);
     }
 
     /** Returns the parts of {@code ranges} that no later shard claims. */
@@ -53,13 +65,28 @@ public record LaterClaims(PositionSet positions) {
     }
 
     /** Takes the replica that the salvage of that shard will read. */
-    private static PositionSet readClaim(Map<String, ReplicaReader> readersByNode, long mapVersion)
+    private static List<Claim> readShardClaims(Map<String, ReplicaReader> readersByNode, long mapVersion)
             throws InterruptedException {
         SalvageSources sources = new SalvageSources(readersByNode, readersByNode.size());
         sources.probeReplicas(Duration.ZERO);
         return sources.getMapVersion() > mapVersion
-                ? toSet(OwnedRanges.readFromReplica(sources.listReaders().get(0)))
-                : PositionSet.EMPTY;
+                ? readReplicaClaims(sources.listReaders().get(0))
+                : List.of();
+    }
+
+    private static List<Claim> readReplicaClaims(ReplicaReader replica) {
+        List<Claim> claims = new ArrayList<>();
+        OwnedRanges.visitExtents(replica, extent -> claims.add(new Claim(
+                PositionSet.createRange(extent.getFirstPosition(), extent.getLastPosition()),
+                extent.hasExtentMapVersion() ? extent.getExtentMapVersion() : extent.getMapVersion())));
+        return claims;
+    }
+
+    private static PositionSet collectPositionsAfter(List<Claim> claims, long mapVersion) {
+        return PositionSet.createUnion(claims.stream()
+                .filter(claim -> claim.mapVersion() > mapVersion)
+                .map(Claim::positions)
+                .toList());
     }
 
     private static PositionSet toSet(List<PositionRange> ranges) {

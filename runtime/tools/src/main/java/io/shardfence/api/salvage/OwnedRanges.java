@@ -10,6 +10,7 @@ import io.shardfence.protocol.wire.SalvagePage;
 import io.shardfence.protocol.wire.SalvageRows;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Lists the positions that a shard owns, as ascending ranges with inclusive ends. */
 public final class OwnedRanges {
@@ -35,6 +36,12 @@ public final class OwnedRanges {
     /** The result lacks the effect of each commit that {@code replica} has not applied. */
     public static List<PositionRange> readFromReplica(ReplicaReader replica) {
         List<PositionRange> ranges = new ArrayList<>();
+        visitExtents(replica, extent -> Salvage.addRange(ranges, extent.getFirstPosition(), extent.getLastPosition()));
+        return ranges;
+    }
+
+    /** Passes one page of each extent that {@code replica} owns to {@code visitor}, in ascending order. */
+    static void visitExtents(ReplicaReader replica, Consumer<SalvagePage> visitor) {
         RowCursor cursor = RowCursor.getDefaultInstance();
         while (cursor != null) {
             SalvagePage extent = replica.readPage(
@@ -44,9 +51,8 @@ public final class OwnedRanges {
             if (!extent.hasFirstPosition()) {
                 break;
             }
-            Salvage.addRange(ranges, extent.getFirstPosition(), extent.getLastPosition());
+            visitor.accept(extent);
             cursor = Salvage.findCursorAfter(extent.getLastPosition());
         }
-        return ranges;
     }
 }
