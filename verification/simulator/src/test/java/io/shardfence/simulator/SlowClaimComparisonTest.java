@@ -55,8 +55,7 @@ class SlowClaimComparisonTest extends OutageScenario {
         var client = cluster.startClient();
         client.client().sendAdminRequest(unconfirmed.build(), TIMEOUT_MS, reply -> {});
         script.simulation.waitUntil(
-                "every shard has logged the fence",
-                () -> hasLoggedFence(DONOR) && hasLoggedFence(RECIPIENT));
+                "every shard has logged the fence", () -> hasLoggedFence(DONOR) && hasLoggedFence(RECIPIENT));
         client.process().crash();
         cluster.getScheduler().runFor(1_000);
         long startMs = cluster.getScheduler().getNowMs();

@@ -38,7 +38,7 @@ record SalvageReader(QueryContext server, ShardState state, long appliedIndex, b
         salvage.setFirstPosition(
                         state.getSpace().getFirstPosition(extents.get(0).start()))
                 .setLastPosition(state.getSpace().getLastPosition(extents.get(0).end() - 1))
-.setExtentMapVersion(extents.get(0).mapVersion());
+                .setExtentMapVersion(extents.get(0).mapVersion());
         salvage.addAllIncompletePositions(collectIncompletePositions()
                 .retainAll(PositionSet.createRange(salvage.getFirstPosition(), salvage.getLastPosition()))
                 .bounds());

@@ -24,7 +24,8 @@ public record LaterClaims(PositionSet positions) {
 
     /** Reads the claims of the shards above {@code mapVersion}. {@code ownReaders} are the salvaged shard's replicas that answer, the
      * newest first. Each element of {@code readersByShard} has another shard's replicas by node. */
-    public static LaterClaims readClaims(List<ReplicaReader> ownReaders, List<Map<String, ReplicaReader>> readersByShard, long mapVersion)
+    public static LaterClaims readClaims(
+            List<ReplicaReader> ownReaders, List<Map<String, ReplicaReader>> readersByShard, long mapVersion)
             throws InterruptedException {
         List<Claim> claims = new ArrayList<>();
         for (int start = 0; start < readersByShard.size(); start += BATCH_SHARD_COUNT) {
@@ -37,7 +38,8 @@ public record LaterClaims(PositionSet positions) {
             }
         }
         PositionSet laterPositions = collectPositionsAfter(claims, -1);
-        List<Claim> ownClaims = claims.isEmpty() || ownReaders.isEmpty() ? List.of() : readReplicaClaims(ownReaders.get(0));
+        List<Claim> ownClaims =
+                claims.isEmpty() || ownReaders.isEmpty() ? List.of() : readReplicaClaims(ownReaders.get(0));
         for (Claim ownClaim : ownClaims) {
             if (!ownClaim.positions().retainAll(laterPositions).isEmpty()) {
                 laterPositions = laterPositions.removeAll(
@@ -76,9 +78,11 @@ public record LaterClaims(PositionSet positions) {
 
     private static List<Claim> readReplicaClaims(ReplicaReader replica) {
         List<Claim> claims = new ArrayList<>();
-        OwnedRanges.visitExtents(replica, extent -> claims.add(new Claim(
-                PositionSet.createRange(extent.getFirstPosition(), extent.getLastPosition()),
-                extent.hasExtentMapVersion() ? extent.getExtentMapVersion() : extent.getMapVersion())));
+        OwnedRanges.visitExtents(
+                replica,
+                extent -> claims.add(new Claim(
+                        PositionSet.createRange(extent.getFirstPosition(), extent.getLastPosition()),
+                        extent.hasExtentMapVersion() ? extent.getExtentMapVersion() : extent.getMapVersion())));
         return claims;
     }
 

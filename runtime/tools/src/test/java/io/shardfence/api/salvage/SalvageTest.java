@@ -227,7 +227,8 @@ class SalvageTest {
 
         LaterClaims claims = LaterClaims.readClaims(
                 List.of(createReplica(ALL_POSITIONS, createIndexes(9, 9).setMapVersion(5))),
-                List.of(Map.of("server-1", silent, "server-2", later), Map.of("server-3", earlier)), 5);
+                List.of(Map.of("server-1", silent, "server-2", later), Map.of("server-3", earlier)),
+                5);
 
         assertThat(claims.listOutdatedRanges(List.of(ALL_POSITIONS))).containsExactly(createRange(100, 199));
         assertThat(claims.listCurrentRanges(List.of(ALL_POSITIONS)))
@@ -237,9 +238,12 @@ class SalvageTest {
     /** arrivals-3. Moves of other chunks have raised each shard's map version above that of its extent. */
     @Test
     void claimOutdatesOnlyAnExtentThatArrivedEarlier() throws Exception {
-        ReplicaReader salvaged = createReplica(ALL_POSITIONS, createIndexes(9, 9).setMapVersion(7).setExtentMapVersion(5));
-        ReplicaReader donor = createReplica(createRange(100, 199), createIndexes(9, 9).setMapVersion(9).setExtentMapVersion(0));
-        ReplicaReader recipient = createReplica(createRange(300, 399), createIndexes(9, 9).setMapVersion(9).setExtentMapVersion(6));
+        ReplicaReader salvaged = createReplica(
+                ALL_POSITIONS, createIndexes(9, 9).setMapVersion(7).setExtentMapVersion(5));
+        ReplicaReader donor = createReplica(
+                createRange(100, 199), createIndexes(9, 9).setMapVersion(9).setExtentMapVersion(0));
+        ReplicaReader recipient = createReplica(
+                createRange(300, 399), createIndexes(9, 9).setMapVersion(9).setExtentMapVersion(6));
 
         LaterClaims claims = LaterClaims.readClaims(
                 List.of(salvaged), List.of(Map.of("server-1", donor), Map.of("server-2", recipient)), 7);
