@@ -65,6 +65,7 @@ Figures are of 0.7.0 or its development builds, unless they name another version
 | Store | A torn page of the manifest still needs a rebuild in the [moment](decisions/manifest-tail.md) after RocksDB begins a new manifest. Table files that 0.7.0 moved keep checksums without their offset until they are compacted. |
 | Placement | Retired shards keep their empty replicas. Shards on the same servers still exchange chunks. |
 | Placement | By reading, a full server with 16 or more shards that rules pin can keep other full servers from shedding chunks. In one run on an overloaded machine, no move committed for 60 s until the load ended. |
+| Backup | Each task that collects an increment's parts decodes all base layers, which is [quadratic in the shards](bugs/extreme-1.md). One increment after a split took 100 s for 4,000 shards, where the full backup took 28. |
 | Page | Only the latest 100 to 200 ended jobs are listed. Under `--max-concurrent-moves 1`, ["Waiting for" is empty](bugs/page-6.md). |
 | Backup | Two live clusters with one cluster id can [share a repository](bugs/small-faults.md). |
 | Code | Three relays, two hedging clients and two histories of leaderships [remain separate](decisions/package-layers.md#what-was-not-unified). `RaftGroup` has about 730 lines. |

@@ -437,6 +437,11 @@ each of the two comparisons had a fresh one. Cells list every run in order. A di
 Two gains count: 17% more moves without load, and a write p99 when stopped of 26 ms instead of 64. Both also hold without the first run of 0.7.0, which had a noisy host. No loss counts.
 In three of four runs, the slowest stop without a fault took 119 to 187 ms, against at most 76 in 0.7.0. The ranges overlap, and it was not traced.
 
+### Jobs at 81ca69f8
+
+[Performance](../../docs/performance.md#jobs) has the medians and ranges of three alternating runs against 8c285cba. The [slow moves](../bugs/move-latency-after-backups.md) of the next section are gone.
+The runs of 0.7.0 waited 20, 6 and 79 CPU-seconds for the host, and those of 81ca69f8 5, 204 and 6. The run with 204 has most of its worst figures. Only the tables were kept, and not the line with the count of wrong rows.
+
 ### Jobs at 32611e98
 
 `scripts/measure-jobs --rows-mib 2000 --merge-wait 4`, three times each. **The first run of 0.7.0 exceeded a timeout of 170 s and printed nothing,** so it has two. The timeout was too tight: the other runs took 159 to 169 s.
