@@ -11,9 +11,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LogErasureTest {
     private static final int SEGMENT_BYTES = 4_000;
@@ -28,23 +32,40 @@ class LogErasureTest {
     @Test
     void compactedEntriesLeaveEveryFileAndRetainedOnesStay() throws IOException {
         try (SegmentedLogStore store = openStore()) {
-            for (int index = 1; index <= 100; index++) {
-                store.append(1, index, 1, SECRET);
-                store.compact(1, index);
-                tasks.waitForCallback(store::sync);
-            }
-            store.append(2, 1, 1, RETAINED_PAYLOAD);
-            store.compact(1, 101);
-            tasks.waitForCallback(store::sync);
-            assertThat(countFilesWithSecret()).isGreaterThan(1);
+            writeEntries(store);
 
             eraseDiscardedEntries(store);
         }
 
-        assertThat(countFilesWithSecret()).isZero();
+        assertOnlyRetainedEntryRemains();
+    }
+
+    /** The process ends before the erasure's first file operation, or before it has copied the retained entry. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nextProcessCompletesAnInterruptedErasure(boolean hasBegunSegment) throws Exception {
         try (SegmentedLogStore store = openStore()) {
-            assertThat(store.read(2, 1)).isEqualTo(RETAINED_PAYLOAD);
+            writeEntries(store);
         }
+        assertThat(SegmentWriter.listFreeFiles(directory)).isNotEmpty();
+        if (hasBegunSegment) {
+            // No callback of this store runs. One follows the commit that deletes the free files.
+            Semaphore callbacks = new Semaphore(0);
+            try (SegmentedLogStore store =
+                    new SegmentedLogStore(directory, callback -> callbacks.release(), SEGMENT_BYTES)) {
+                store.eraseDiscardedEntries();
+                while (!SegmentWriter.listFreeFiles(directory).isEmpty()) {
+                    assertThat(callbacks.tryAcquire(1, TimeUnit.MINUTES)).isTrue();
+                }
+            }
+        }
+        assertThat(countFilesWithSecret()).isPositive();
+
+        try (SegmentedLogStore store = openStore()) {
+            eraseDiscardedEntries(store);
+        }
+
+        assertOnlyRetainedEntryRemains();
     }
 
     @Test
@@ -79,6 +100,26 @@ class LogErasureTest {
                 }
                 tasks.waitForCallback(store::sync);
             }
+        }
+    }
+
+    /** Leaves the secret in live and free files, and one retained entry in the newest segment. */
+    private void writeEntries(SegmentedLogStore store) throws IOException {
+            for (int index = 1; index <= 100; index++) {
+                store.append(1, index, 1, SECRET);
+                store.compact(1, index);
+                tasks.waitForCallback(store::sync);
+            }
+            store.append(2, 1, 1, RETAINED_PAYLOAD);
+            store.compact(1, 101);
+            tasks.waitForCallback(store::sync);
+            assertThat(countFilesWithSecret()).isGreaterThan(1);
+    }
+
+    private void assertOnlyRetainedEntryRemains() throws IOException {
+        assertThat(countFilesWithSecret()).isZero();
+        try (SegmentedLogStore store = openStore()) {
+            assertThat(store.read(2, 1)).isEqualTo(RETAINED_PAYLOAD);
         }
     }
 

@@ -8,6 +8,7 @@ import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.RaftMembership;
 import io.shardfence.protocol.wire.RaftMessage;
+import io.shardfence.protocol.wire.Topology;
 import io.shardfence.simulator.cluster.SimulatedCluster;
 import io.shardfence.simulator.cluster.Timeline;
 import io.shardfence.simulator.cluster.Violation;
@@ -58,12 +59,13 @@ public final class MembershipInvariant implements FakeNetwork.MessageFilter {
             return;
         }
         newestIndexes.put(shard, membership.getIndex());
-        if (membership.getTargetVersion() > cluster.getTopology().getVersion() && cluster.allowsRollback()) {
+        Topology topology = cluster.getTopology();
+        if (membership.getTargetVersion() > topology.getVersion() && cluster.allowsRollback()) {
             // The coordinators have lost the topology of this target, and the servers take no earlier one.
-            return;
+            topology = cluster.getNode(leader).getTopology();
         }
         cluster.hitProbe(Probe.MEMBERSHIP_CHECKED);
-        List<Integer> hosts = cluster.getTopology().getShards(shard).getReplicasList();
+        List<Integer> hosts = topology.getShards(shard).getReplicasList();
         if (!hosts.containsAll(membership.getVotersList()) || !hosts.containsAll(membership.getLearnersList())) {
             throw new Violation(
                     "MembersAreHosted",
