@@ -156,11 +156,11 @@ up to four entries a second for each [repository job](decisions/job-progress.md)
 - The tests of seven faults of 0.3.0 do not build on it, so [their inputs](decisions/faults-of-0.3.md) were given to its processes instead.
 - The model has no exports by followers. The seeded runs never make a fetch leave a busy source; only a unit test does.
 - `TraceConformanceTest` leaves out restore seeds, because the model of moves has no step for a load. No trace is checked against `load.pml`.
-- No test rolls a real cluster back between a backup's preparation and its cut. Faults of S3 during a restore were tried only against a mock.
+- No deterministic test covers the wait of `restore --volumes` for the shards, and one `UNAVAILABLE` read after it is [unexplained](bugs/known-56.md). Faults of S3 during a restore were tried only against a mock.
 - No test changes the throttle of a job that data directory 5, 6 or 7 began. The test of the peers of added shards covers only the placement without copysets.
 - The simulator takes a restore's loaded rows from the shards' state, not from acknowledgements. It changes no users, its merges have no rows, and its random campaigns lose no node for good.
 - No server with 100 GiB was timed. Serving was timed only with 256-byte rows in memory, for seconds.
-- The simulator has no fault for a recipient's pause during a compaction of level 0. No test covers runs of chunks in a repair, the interval between the balancer's searches, or a real process's exit after its lease.
+- The simulator has no fault for a recipient's pause during a compaction of level 0. No test covers runs of chunks that return to their rule, the interval between the balancer's searches, or a real process's exit after its lease.
 - Grafana has not loaded the dashboard; only its queries ran. The costs of the latency counters and of the client jar's TLS were not measured.
 - The whole of `.ci/run` was not run on 2 cores.
 - No test bounds write p99 for link and disk together. The delivery of `--latency-budget` is tested only against fake shards.

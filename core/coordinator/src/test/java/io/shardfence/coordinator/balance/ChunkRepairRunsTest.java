@@ -35,8 +35,8 @@ class ChunkRepairRunsTest {
 
     @Test
     void runEndsBeforeARuleThatForbidsItsRecipient() {
-        String range = Positions.formatHex(SPACE.getFirstPosition(3)) + ".."
-                + Positions.formatHex(SPACE.getFirstPosition(13));
+        String range =
+                Positions.formatHex(SPACE.getFirstPosition(3)) + ".." + Positions.formatHex(SPACE.getFirstPosition(13));
         cluster.runSuccessfully(Commands.createReshard("rule", range, 0));
         cluster.waitUntilCommitted("rule");
 

@@ -105,15 +105,15 @@ class LogErasureTest {
 
     /** Leaves the secret in live and free files, and one retained entry in the newest segment. */
     private void writeEntries(SegmentedLogStore store) throws IOException {
-            for (int index = 1; index <= 100; index++) {
-                store.append(1, index, 1, SECRET);
-                store.compact(1, index);
-                tasks.waitForCallback(store::sync);
-            }
-            store.append(2, 1, 1, RETAINED_PAYLOAD);
-            store.compact(1, 101);
+        for (int index = 1; index <= 100; index++) {
+            store.append(1, index, 1, SECRET);
+            store.compact(1, index);
             tasks.waitForCallback(store::sync);
-            assertThat(countFilesWithSecret()).isGreaterThan(1);
+        }
+        store.append(2, 1, 1, RETAINED_PAYLOAD);
+        store.compact(1, 101);
+        tasks.waitForCallback(store::sync);
+        assertThat(countFilesWithSecret()).isGreaterThan(1);
     }
 
     private void assertOnlyRetainedEntryRemains() throws IOException {
