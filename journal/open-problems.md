@@ -39,7 +39,7 @@ Figures are of 0.7.0 or its development builds, unless they name another version
 | Coordinators | If half of the witness shards are lost for good, no stop is OK. |
 | Commands | A live `export` of a range that has lost rows exits 75, although no repetition helps. |
 | Holds | `outcome` shows a start that its client [rejected](bugs/fences-1.md) for a younger hold as OK. A start that will be refused can log a problem of a snapshot window. |
-| Upgrades | No test fails if a new change lacks its gate. |
+| Upgrades | `scripts/test-upgrade` [missed three of four](decisions/check-0.8-upgrade.md) planted missing gates, and CI does not run it. |
 | Backup | The first backup of a recreated cluster, or after a loss of all coordinators below cluster version 9, cannot notice a mount that is missing on every machine. |
 | Scale | A search of the balancer, a measurement of the disks and the last step of `status` [visit all shards](decisions/leader-at-scale.md): 5 to 40 ms with 10,000, and up to 110 in cold code. Creating such a cluster takes one turn of 0.3 s. A router has a connection to every server. |
 | Slow servers | A server that is slow but alive keeps its replicas. On 400 one-core machines one had a part in 40 to 70% of the slowest writes, which took up to 5.7 s. On noisy machines servers judge themselves slow and normal in turn, which caused 20 shard elections a second among 950. A coordinator that judges itself slow still wins elections, and then hands over. |

@@ -5,6 +5,7 @@ import shutil
 import signal
 import sys
 import tempfile
+import traceback
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -43,7 +44,16 @@ def record_upgrade(arguments: argparse.Namespace, directory: Path) -> Record:
         injector.wait_until("the first start", injector.is_healthy)
         recorder = UpgradeRecorder(session, old_cli, new_cli)
         procedure = UpgradeProcedure(injector, recorder)
-        recorder.record_run(lambda: procedure.run_steps(arguments.old_class_path))
+
+        def run_steps() -> None:
+            """Exits at a failure, after which each of the recorder's final steps could wait for minutes."""
+            try:
+                procedure.run_steps(arguments.old_class_path)
+            except Exception as error:
+                traceback.print_exc(limit=-5)
+                raise SystemExit(f"FAILED upgrade: {str(error)[:300]}\nThe logs are in {directory}.") from error
+
+        recorder.record_run(run_steps)
         injector.check_node_logs()
     remove_null_fields([attempt.outcome for attempt in session.record.attempts])
     remove_null_fields([entry["outcome"] for entry in get_audit_entries(session.record)])

@@ -145,8 +145,8 @@ class UpgradeProcedure:
         injector.wait_until("a change of the coordinators' leader", lambda: len(list_leaders()) > 1)
         injector.wait_until("a round of the old client", lambda: self.client_output.stat().st_size > client_bytes)
         require_equal_replicas(self.session)
-        if any(each.actual not in each.allowed for each in list(record.expectations)):
-            raise RuntimeError(f"a check failed by the stage after {name}, so the later stages were not run")
+        if broken := [each for each in list(record.expectations) if each.actual not in each.allowed]:
+            raise RuntimeError(f"after {name}, these checks have failed: {broken}")
         injector.wait_until("a scheduled backup", self.recorder.record_scheduled_backups)
         print(f"checked {name} in {time.monotonic() - begin_s:.0f} s, under {sorted(list_leaders())}", flush=True)
 
