@@ -32,6 +32,10 @@ public final class OldClient {
                 System.out.println(round);
                 Thread.sleep(2_000); // Chunks move only between the holds.
             }
+        } catch (RuntimeException e) {
+            // The JDK's source launcher fails to print an exception whose stack trace is that of another thread.
+            e.printStackTrace();
+            System.exit(1);
         }
     }
 
