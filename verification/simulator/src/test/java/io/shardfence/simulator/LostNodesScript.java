@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.shardfence.client.DataResult;
+import io.shardfence.coordinator.state.PositionRange;
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeDisk;
 import io.shardfence.fakes.FakeProcess;
@@ -30,6 +31,7 @@ import io.shardfence.simulator.cluster.SimulatedClient;
 import io.shardfence.simulator.cluster.SimulatedCluster;
 import io.shardfence.simulator.cluster.SimulatedNode;
 import io.shardfence.simulator.fault.NodeFaults;
+import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -336,5 +338,17 @@ final class LostNodesScript {
 
     static int parseKey(ByteString key) {
         return Integer.parseInt(key.toStringUtf8().substring("key-".length()));
+    }
+
+    void assertMissingRowsAreNamed(LostNodesReply reply) {
+        List<PositionRange> incompleteRanges = reply.getIncompleteRangesList().stream()
+                .map(range -> PositionRange.parse(range).orElseThrow())
+                .toList();
+        for (long position : listMissingPositions()) {
+            BigInteger number = new BigInteger(Long.toUnsignedString(position));
+            assertThat(incompleteRanges)
+                    .anyMatch(range -> range.getFirstPosition().compareTo(number) <= 0
+                            && number.compareTo(range.getLastPosition()) <= 0);
+        }
     }
 }

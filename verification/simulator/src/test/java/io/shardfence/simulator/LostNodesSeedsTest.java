@@ -2,7 +2,6 @@ package io.shardfence.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shardfence.coordinator.state.PositionRange;
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeScheduler;
 import io.shardfence.protocol.wire.AdminRequest;
@@ -15,7 +14,6 @@ import io.shardfence.protocol.wire.RecoverCoordinatorsRequest;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.SimulatedNode;
 import io.shardfence.simulator.fault.NodeFaults;
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -101,15 +99,7 @@ class LostNodesSeedsTest {
             reply = script.recoverNodes(lostNodes);
             assertThat(reply.getProblem()).isEmpty();
         }
-        List<PositionRange> incompleteRanges = reply.getIncompleteRangesList().stream()
-                .map(range -> PositionRange.parse(range).orElseThrow())
-                .toList();
-        for (long position : script.listMissingPositions()) {
-            BigInteger number = new BigInteger(Long.toUnsignedString(position));
-            assertThat(incompleteRanges)
-                    .anyMatch(range -> range.getFirstPosition().compareTo(number) <= 0
-                            && number.compareTo(range.getLastPosition()) <= 0);
-        }
+        script.assertMissingRowsAreNamed(reply);
 
         if (script.countLostWrites() > 0) {
             assertThat(groups)
@@ -118,7 +108,7 @@ class LostNodesSeedsTest {
         }
         assertThat(script.countKeysNotFound()).isZero();
         script.writeAllKeys();
-        if (!incompleteRanges.isEmpty()) {
+        if (reply.getIncompleteRangesCount() > 0) {
             assertThat(script.acceptLoss("accept", reply.getIncompleteRangesList())
                             .getStatus())
                     .isEqualTo(OutcomeStatus.OUTCOME_STATUS_OK);

@@ -2,7 +2,6 @@ package io.shardfence.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shardfence.coordinator.state.PositionRange;
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeDisk;
 import io.shardfence.fakes.FakeScheduler;
@@ -16,7 +15,6 @@ import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.Draws;
 import io.shardfence.simulator.cluster.SimulatedNode;
 import io.shardfence.simulator.fault.NodeFaults;
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -135,15 +133,7 @@ class RecoveryOrdersTest extends OutageScenario {
     private void checkRecovery(AdvisedOperator operator, long lastValueBeforeLoss) {
         LostNodesReply reply = script.recoverNodes(lostNodes);
         assertThat(reply.getProblem()).isEmpty();
-        List<PositionRange> incompleteRanges = reply.getIncompleteRangesList().stream()
-                .map(range -> PositionRange.parse(range).orElseThrow())
-                .toList();
-        for (long position : script.listMissingPositions()) {
-            BigInteger number = new BigInteger(Long.toUnsignedString(position));
-            assertThat(incompleteRanges)
-                    .anyMatch(range -> range.getFirstPosition().compareTo(number) <= 0
-                            && number.compareTo(range.getLastPosition()) <= 0);
-        }
+        script.assertMissingRowsAreNamed(reply);
         assertThat(script.countKeysNotFound()).isZero();
         evidence.assertNoReadIsOlder(listSurvivors().stream()
                 .filter(node -> !emptiedNodes.contains(node))
@@ -160,7 +150,7 @@ class RecoveryOrdersTest extends OutageScenario {
         }
 
         script.writeAllKeys();
-        if (!incompleteRanges.isEmpty()) {
+        if (reply.getIncompleteRangesCount() > 0) {
             assertThat(script.acceptLoss("accept", reply.getIncompleteRangesList())
                             .getStatus())
                     .isEqualTo(OutcomeStatus.OUTCOME_STATUS_OK);
