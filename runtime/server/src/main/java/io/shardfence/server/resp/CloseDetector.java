@@ -63,6 +63,9 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
     /** A loss rate that keeps a backlog below half of the slowest link's rate loses several segments in this time. */
     static final long LOSS_MEMORY_MS = 5_000;
 
+    /** Two retransmission timeouts take three round trips and 600 ms on Linux, because the second is twice as long. */
+    private static final long MAX_RETRANSMISSION_DELAY_MS = 700;
+
     private static final int INTERVAL_ROUND_TRIPS = 3;
     /** In its first interval, a sender in slow start can deliver less than MAX_STREAM_BYTES. */
     private static final int SLOW_STREAM_INTERVAL_COUNT = 2;
@@ -345,6 +348,7 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
         if (state.outOfOrderCount() != outOfOrderCount) {
             outOfOrderCount = state.outOfOrderCount();
             lastLossNs = getNowNs();
+            resetQuietIntervals();
         }
         long intervalMs = getIntervalMs(state);
         // A proof may begin within an interval, and a busy socket is not empty at the end of each.
@@ -450,13 +454,21 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
     /**
      * Returns whether the quiet intervals have delivered less than half of what the slowest link would have. A sender that paces its
      * backlog is silent for up to two segments, which take 105 ms on such a link if they have the 64 KiB of a loopback device.
+     * Loss can slow a backlog to any rate, so only a silence that outlasts its retransmission counts then.
      */
     private boolean addQuietInterval(CheckStart start) {
         TcpState state = tcpStateReader.apply(channel);
         quietMs += getIntervalMs(state);
         quietBytes += readBytes - start.readBytes();
         hasQuietStream |= !hasStayedEmpty(start);
-        if ((quietMs - getIntervalMs(state)) * MIN_LINK_BYTES_PER_MS < 2L * state.inputSegmentBytes()) {
+        boolean hasRecentLoss = hasRecentLoss();
+        if (hasRecentLoss && quietBytes > 0) {
+            resetQuietIntervals();
+            return false;
+        }
+        long extraQuietMs = quietMs - getIntervalMs(state);
+        if (extraQuietMs * MIN_LINK_BYTES_PER_MS < 2L * state.inputSegmentBytes()
+                || (hasRecentLoss && extraQuietMs < MAX_RETRANSMISSION_DELAY_MS)) {
             return false;
         }
         boolean isBelowLinkRate = quietBytes < quietMs * MIN_LINK_BYTES_PER_MS / 2;
@@ -474,12 +486,13 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
     private boolean isSenderLimited(CheckStart start) {
         long byteCount = readBytes - start.readBytes();
         long maxBytes = getIntervalMs(tcpStateReader.apply(channel)) * MIN_LINK_BYTES_PER_MS / 2;
-        boolean hasRecentLoss =
-                outOfOrderCount != 0 && getNowNs() - lastLossNs < TimeUnit.MILLISECONDS.toNanos(LOSS_MEMORY_MS);
         return hasKeptWindowOpen(start)
-                && !hasRecentLoss
                 && byteCount < Math.min(maxBytes, MAX_STREAM_BYTES)
                 && shortSegmentPollBytes - start.shortSegmentPollBytes() > byteCount * MIN_SHORT_SEGMENT_SHARE;
+    }
+
+    private boolean hasRecentLoss() {
+        return outOfOrderCount != 0 && getNowNs() - lastLossNs < TimeUnit.MILLISECONDS.toNanos(LOSS_MEMORY_MS);
     }
 
     private void resetQuietIntervals() {

@@ -1,0 +1,100 @@
+package io.shardfence.server.resp;
+
+import static io.shardfence.server.resp.TestConnection.encodeCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Input that follows a stall of the router, on a link that loses segments. See journal/bugs/segments-1.md. */
+class LossyBacklogTest {
+    private static final String SEGMENT = encodeCommand("SET", "key", "old").repeat(17);
+    private static final long MIN_RETRANSMISSION_TIMEOUT_MS = 200;
+
+    private final TestConnection connection = new TestConnection(1, null);
+    private long roundTripMs;
+    private int outOfOrderCount;
+    private boolean isProved;
+
+    @AfterEach
+    void releaseBuffers() {
+        connection.channel.finishAndReleaseAll();
+    }
+
+    /** A congestion window of six segments delivers less than MIN_BACKLOG_BYTES in each interval. */
+    @ParameterizedTest
+    @ValueSource(longs = {10, 60, 100})
+    void backlogWithASmallCongestionWindowIsNotProved(long roundTripMs) {
+        requestProofAfterStall(roundTripMs);
+
+        for (int windowIndex = 0; windowIndex < 50; windowIndex++) {
+            if (windowIndex % 10 == 0) {
+                receiveOutOfOrderSegment();
+            }
+            connection.runLoop(roundTripMs);
+            connection.exchangeBytes(SEGMENT.repeat(6));
+        }
+
+        assertThat(isProved).isFalse();
+    }
+
+    /** The first retransmission is lost too, and the timeout doubles. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 10, 60, 100})
+    void backlogThatWaitsForTwoRetransmissionTimeoutsIsNotProved(long roundTripMs) {
+        requestProofAfterStall(roundTripMs);
+
+        for (int lossIndex = 0; lossIndex < 5; lossIndex++) {
+            receiveOutOfOrderSegment();
+            connection.runLoop(3 * (MIN_RETRANSMISSION_TIMEOUT_MS + roundTripMs));
+            connection.exchangeBytes(SEGMENT);
+        }
+
+        assertThat(isProved).isFalse();
+    }
+
+    @Test
+    void segmentsThatArriveBehindAMissingOneAreNoSilence() {
+        requestProofAfterStall(10);
+
+        for (int segmentIndex = 0; segmentIndex < 20; segmentIndex++) {
+            receiveOutOfOrderSegment();
+            connection.runLoop(100);
+        }
+
+        assertThat(isProved).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 10, 60, 100})
+    void clientThatWaitsForItsRepliesIsProvedBeforeItsTimeout(long roundTripMs) {
+        requestProofAfterStall(roundTripMs);
+        receiveOutOfOrderSegment();
+
+        connection.runLoop(Keyspace.TIMEOUT_MS - 200);
+
+        assertThat(isProved).isTrue();
+    }
+
+    private void requestProofAfterStall(long roundTripMs) {
+        this.roundTripMs = roundTripMs;
+        updateTcpState();
+        connection.runLoop(1);
+        connection.stallLoop(300);
+        connection.exchangeBytes(SEGMENT.repeat(64));
+        connection.keyspace.lastCaller.runAfterProof(() -> isProved = true);
+    }
+
+    private void receiveOutOfOrderSegment() {
+        outOfOrderCount++;
+        updateTcpState();
+    }
+
+    private void updateTcpState() {
+        long roundTripUs = TimeUnit.MILLISECONDS.toMicros(roundTripMs);
+        connection.tcpState = new TcpState(true, roundTripUs, false, false, 0, 0, 1_448, outOfOrderCount);
+    }
+}
