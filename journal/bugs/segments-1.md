@@ -21,12 +21,43 @@ A TUN device was its link. Without the stop, nothing was undone in segments-1.
 
 These are single runs, at a load of 130 to 320 on 32 cores.
 
-**What remains** is [wire-1](wire-1.md). The last row's cases were not traced. They are as frequent as before the proof, and presumably had intervals of less than 16 KiB, which count as quiet.
-By reading, the proof still accepts a half-closed backlog of tiny writes on a link below 5 Mbit/s that loses nothing. Kernels before 5.4 have no such count, so only the first condition applies there.
-
 **Cost.** A slow stream has the errors of [marker-2](marker-2.md) for 5 s after each lost or reordered segment, and for one timeout if its first write after a stall has a conflict and no byte is withheld.
 The stream of resp-at-full-size still had no errors at 60 and 120 ms, with medians of 0.07 and 0.13 s.
 
 **Wrong guess.** A path MTU of 1,280 that only the client knows should make every full segment look short. At 2 to 4 Mbit/s or 2% loss, such backlogs undid writes in only 2 of 40 trials.
 
 **Tests.** `StalledStreamTest.slowBacklogOfTinyWritesIsNotConfirmedWithoutOutput`, `backlogOfTinyWritesOnALossyLinkIsNotProved` and `streamIsProvedOnceItsLastLossIsOld`.
+
+## The second fix
+
+Another model traced the remainder, with a build that logged each interval and proof. segments-2 undid writes in 7 of 72 trials, and exactly those seven connections had a proof. segments-1 undid nothing in 96, so its two cases stay untraced.
+
+**Cause.** All seven had the proof by quiet intervals, which the first fix had left alone. Losses had shrunk the congestion window to a few short segments, so two consecutive intervals of 330 ms had less than 16 KiB each, as in 15,882 and 15,882 bytes.
+The router had the evidence: each connection had received 67 to 159 segments out of order, the last within 5 s.
+
+**Fix.** After a delay of the router and within 5 s of a loss, an interval is quiet only without any input, in order or not. The silence must last for an interval and 700 ms. That outlasts a retransmission timeout and its doubled successor.
+
+| Option | Why not |
+|---|---|
+| No quiet interval counts for 5 s after a loss | A client that sends a pipeline and waits for its replies would get errors. Its next pipeline can lose a segment again, and so on for 8 MiB. |
+| The same rule without a delay of the router | Every conflict of a large write on a lossy link would wait for 0.7 s or more, for a delay that is the network's. |
+
+**Evidence.** With the fix and the same logging, each script undid nothing in 120 trials, at a load of about 200 on 32 cores.
+
+**Cost.** After a stall, such a client's conflicting writes wait for 0.7 s and up to three intervals. From a round trip of about 110 ms they can therefore time out. Those of a stream that never pauses fail at any rate and round trip, until it has lost nothing for 5 s.
+The router reads the count only while it suspects a close, so an old loss counts as new when it is first seen.
+
+**Tests.** `LossyBacklogTest`. Its eight cases of backlogs failed without the fix.
+
+## What no router can tell
+
+A half-closed backlog still passes in three cases. In each, a live client can send the same packets at the same times, and the half-closed socket acknowledges output as that client's does.
+
+| The backlog | The live client with the same packets |
+|---|---|
+| Arrives without loss, with less than 16 KiB in an interval, or in short segments below 5 Mbit/s | Writes each segment just before it is sent. |
+| Loses its last segments in flight, or the update of the receive window, so that nothing arrives out of order | Pauses, and waits for its replies. The receiver has no count of segments that never arrived. |
+| Loses one segment three times in a row | Sends the same segments and loses the same one. Its earlier writes have arrived whole. |
+
+In the first two the router has no evidence at all, so it could only refuse every conflicting write after a stall. In the third any longer silence only moves the number of losses, and soon exceeds a write's timeout.
+That is [wire-1](wire-1.md), and `WATCH` covers it. This is by reasoning; no trial showed these cases. Kernels before 5.4 do not count out-of-order segments, so only the condition on output applies there.

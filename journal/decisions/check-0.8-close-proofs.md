@@ -1,7 +1,7 @@
 # Check of the fixes to the RESP router's proofs
 
 A model that had not written them attacked the fixes of [routes-1](../bugs/routes-1.md), [resp-at-full-size](../bugs/resp-at-full-size.md) and [resp-9](../bugs/resp-9.md) on real processes, at a load of 40 to 320 on 32 cores.
-It found [segments-1 and segments-2](../bugs/segments-1.md), and wrote their fix, which nobody else has reviewed.
+It found [segments-1 and segments-2](../bugs/segments-1.md), and wrote their fix, which a [second model reviewed](#review-of-that-fix-and-test).
 
 ## What held
 
@@ -34,3 +34,12 @@ The changes to the table of recent writes and to the timeout of `bench` were onl
 
 Four tests of `RespHalfCloseTest` needed a half-close within 50 ms of the last command, including the one with TLS. Each now measures that delay in the client, and repeats an attempt only if it reached 25 ms, whatever the replies were.
 The first prompt attempt must pass the original assertion. All four failed against a router that cancels every half-close. They still need a router that does not pause for 1.5 s, like other tests that expect no write to time out.
+
+## Review of that fix and test
+
+**The fix of segments-1 is sound, but was incomplete.** Both conditions only refuse proofs, so they cannot lose a write. The offset 224 is that of `tcpi_rcv_ooopack`, and the count rose on a real lossy link.
+Output counts only if it precedes the last interval, so a reset has three round trips to arrive. But the loss did not rule out quiet intervals, which caused [all traced remaining losses](../bugs/segments-1.md#the-second-fix).
+The reviewer wrote that second fix, and nobody else has read it.
+
+**The change of `RespHalfCloseTest` is justified, and stricter for the long pipeline.** This is by reading. Only the client's own delay repeats an attempt, and no reply can. The bound of 25 ms is safe: the router cancels at the third tick after the input,
+the second comes at least 25 ms after it, and a poll lies between those two. A repeated attempt deletes or rewrites its key first where the replies depend on it. The test still needs a router that does not pause for 1.5 s.
