@@ -10,7 +10,8 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BinaryOperator;
 
 /** Selects a backup by {@code --as-of}. */
@@ -63,12 +64,18 @@ public final class BackupsByTime {
         }
     }
 
-    /** Records that the repository's own cluster restores {@code restoredId}, which discards the newest backup unless that is the same. */
+    /**
+     * Records that the repository's own cluster restores {@code restoredId}, which discards the newest backup unless that is the same. It
+     * also discards a pending backup, which may be published later with the rows from before the restore.
+     */
     public static void recordRestore(Repository repository, String restoredId) throws IOException {
-        Optional<String> newestId =
-                new Catalog(repository).listBackupIds().stream().max(String::compareTo);
-        if (newestId.isPresent() && !newestId.get().equals(restoredId)) {
-            repository.store.writeFile(getDiscardFile(newestId.get()), ByteString.copyFromUtf8(restoredId));
+        Catalog catalog = new Catalog(repository);
+        // A backup has a manifest before it ceases to be pending, so this order of the listings misses none.
+        Set<String> discardedIds = new TreeSet<>(catalog.listPendingIds());
+        catalog.listBackupIds().stream().max(String::compareTo).ifPresent(discardedIds::add);
+        discardedIds.remove(restoredId);
+        for (String id : discardedIds) {
+            repository.store.writeFile(getDiscardFile(id), ByteString.copyFromUtf8(restoredId));
         }
     }
 

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shardfence.protocol.wire.BackupManifest;
+import io.shardfence.protocol.wire.PendingBackup;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The repository has backups at 100 s and 200 s, and those of a second history at 300 s and 400 s. */
 class BackupsByTimeTest {
@@ -66,6 +69,21 @@ class BackupsByTimeTest {
         assertThat(selectBackupId(350)).isEqualTo(restoredId);
         String nextId = addManifest(500);
         assertThat(selectBackupId(550)).isEqualTo(nextId);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoreDiscardsABackupThatIsPublishedAfterIt(boolean restoresNewest) throws IOException {
+        String pendingId = addManifest(500);
+        BackupManifest manifest = catalog.readManifest(pendingId);
+        catalog.writePending(PendingBackup.newBuilder().setManifest(manifest).build());
+        repository.store.deleteFile(Catalog.MANIFEST_DIRECTORY + "/" + pendingId);
+
+        BackupsByTime.recordRestore(repository, restoresNewest ? newestId : restoredId);
+        repository.writeRecord(Catalog.MANIFEST_DIRECTORY + "/" + pendingId, manifest);
+        catalog.deletePending(pendingId);
+
+        assertThatThrownBy(() -> selectBackupId(550)).hasMessageContaining("--backup " + pendingId);
     }
 
     @Test
