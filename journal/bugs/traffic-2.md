@@ -12,7 +12,7 @@
 | Keep the hints whenever the page is older than the highest reported version, as the report proposed | While chunks move, most pages are slightly older than that. A hint to a shard that has since lost the chunk and its quorum would then override newer pages, which is [limits-3](limits-3.md) again. |
 | A version for each hint | A refusal names only the shard's version, which is an upper bound, so the same hints would survive. |
 
-**Cost.** If a chunk has returned to the owner that the stale map names, and the hint points at a shard without a quorum, the page no longer corrects the route by chance. That is the same as with no coordinator.
+**Cost.** If a chunk has returned to the owner that the stale map names, and the hint points at a shard without a quorum, the page no longer corrects the route by chance. That was [hints-1](hints-1.md), which a search from the map's owner has fixed.
 A client that only scans, against servers of 0.7.0, still loses its hints. An ignored page ends its refresh, which saves requests.
 
 **Test.** `RoutingWithoutQuorumTest.outdatedMapDoesNotInterruptALongChainOfHints`, for reads and for a scan.

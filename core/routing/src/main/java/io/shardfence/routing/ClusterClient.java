@@ -87,6 +87,7 @@ public final class ClusterClient implements Endpoint {
         paths = new ServerPaths(env);
         operations = new DataOperations(env.withNetwork(paths), routes, leaders, health, restoreToken);
         queries = new ShardQueries(env.withNetwork(paths), routes, leaders, health, restoreToken);
+        routes.setDoubtfulHintListener(new OwnerSearches(routes, queries)::startSearch);
         scans = new ParallelScans(routes, queries);
         scanCursors = new ScanCursors(env, topology, queries);
         rollbackCheck = new RollbackCheck(env, admin, topology, routes, operations::onRollback);

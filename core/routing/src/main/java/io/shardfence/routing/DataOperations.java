@@ -432,7 +432,7 @@ final class DataOperations implements RefusalHandler.Operations {
     public void retryOperation(PendingOperation operation, String cause, long minDelayMs, long nowMs) {
         windows.releaseSlot(operation);
         if (Backoff.getDelayMs(operation.attempt) > 0) {
-            routes.onOwnerUnavailable();
+            routes.onOwnerUnavailable(operation.position);
         }
         operation.failureCause = cause;
         operation.dueMs = nowMs + Math.max(minDelayMs, Backoff.getDelayMs(operation.attempt));
@@ -492,7 +492,7 @@ final class DataOperations implements RefusalHandler.Operations {
         long timeoutAtMs = Math.min(silentSinceMs + timeoutMs, operation.sentMs + timeoutMs + SHARD_QUEUE_ALLOWANCE_MS);
         if (nowMs - silentSinceMs >= PeerHealth.MIN_SILENCE_TIMEOUT_MS) {
             watchForSuccessor(operation.shard, operation.node, nowMs);
-            routes.onOwnerUnavailable();
+            routes.onOwnerUnavailable(operation.position);
         }
         operation.dueMs = Math.min(timeoutAtMs, nowMs + PeerHealth.MIN_SILENCE_TIMEOUT_MS);
         if (nowMs >= timeoutAtMs) {

@@ -140,7 +140,7 @@ final class RefusalHandler {
 
     private void onUnavailable(PendingOperation operation, Result result, long nowMs) {
         if (!result.getSlowedByCopy()) {
-            routes.onOwnerUnavailable();
+            routes.onOwnerUnavailable(operation.position);
             operations.retryOperation(
                     operation, "has the chunk frozen, or its leader is not ready to serve", MIN_RETRY_DELAY_MS, nowMs);
         } else if (operation.getMaxWaitMs(nowMs) > 0 || operation.mayBeApplied()) {
@@ -185,7 +185,7 @@ final class RefusalHandler {
             env.tracer().hitProbe(ClientProbe.SERVER_QUEUE_FULL);
         }
         // The chunk may have moved, and a server past its limit refuses before it checks the owner.
-        routes.onOwnerUnavailable();
+        routes.onOwnerUnavailable(operation.position);
         operation.overloadCount++;
         if (operation.overloadCount > MAX_OVERLOAD_RETRIES && !operation.mayBeApplied()) {
             operations.failOperation(operation, Status.OVERLOADED, cause);

@@ -14,6 +14,7 @@ import io.shardfence.protocol.wire.Topology;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.IntSupplier;
+import java.util.function.LongConsumer;
 
 /**
  * The presumed owner of each chunk. It begins as the map of version 0 and is corrected by the shards' hints, so a lookup never waits and
@@ -61,11 +62,15 @@ final class RouteTable {
 
     private int refreshPageCount;
     private boolean isFetching;
+    /** Whether the latest page was ignored as outdated, so that no refresh corrects a wrong hint. */
+    private boolean isCoordinatorOutdated;
+
     private long nextUrgentRefreshMs = Long.MIN_VALUE;
     private long nextRefreshMs = Long.MIN_VALUE;
     private long nextFullRefreshMs = Long.MIN_VALUE;
     private IntSupplier sharingTableCount = () -> 1;
     private BiConsumer<RoutePageQuery, RoutePage> pageListener = (query, page) -> {};
+    private LongConsumer doubtfulHintListener = position -> {};
 
     RouteTable(Environment env, TopologyCache topology, AdminRequests admin) {
         this.env = env;
@@ -77,6 +82,11 @@ final class RouteTable {
     void shareFetches(IntSupplier tableCount, BiConsumer<RoutePageQuery, RoutePage> listener) {
         sharingTableCount = tableCount;
         pageListener = listener;
+    }
+
+    /** Passes to {@code listener} each position whose hinted shard is unavailable while no refresh can correct the hint. */
+    void setDoubtfulHintListener(LongConsumer listener) {
+        doubtfulHintListener = listener;
     }
 
     /** Returns the highest map version in any result or route page so far. */
@@ -121,6 +131,23 @@ final class RouteTable {
         return owner;
     }
 
+    /** Returns the owner of {@code position} in the map, without hints. */
+    int getMapOwner(long position) {
+        int chunk = getChunk(position);
+        return owners.getOwner(chunk);
+    }
+
+    /** Returns the shard that overrides the map at {@code position}, or {@link #NO_SHARD}. */
+    int getHint(long position) {
+        int chunk = getChunk(position);
+        return hints.getOwner(chunk);
+    }
+
+    void setHint(long position, int shard) {
+        int chunk = getChunk(position);
+        hints.setOwner(chunk, chunk + 1, shard);
+    }
+
     /** Returns the next position after {@code position} at which the map, without hints, has another owner. */
     OptionalLong findRunEnd(long position) {
         int chunk = getChunk(position);
@@ -145,9 +172,12 @@ final class RouteTable {
         requestRefresh(ownerHint == NO_SHARD || recurring);
     }
 
-    /** Records that a presumed owner neither served a chunk nor redirected. It may be a donor that is frozen or unreachable. */
-    void onOwnerUnavailable() {
+    /** Records that the presumed owner of {@code position} neither served nor redirected. It may be a donor that is frozen or unreachable. */
+    void onOwnerUnavailable(long position) {
         requestRefresh(true);
+        if (isCoordinatorOutdated && getHint(position) != NO_SHARD) {
+            doubtfulHintListener.accept(position);
+        }
     }
 
     /**
@@ -176,8 +206,11 @@ final class RouteTable {
         if (page.getRunLengthsCount() == 0
                 || page.getChunkCount() != space.chunkCount()
                 || query.getChunks().getStart() != refreshCursor
-                || (query.hasAfterMapVersion() && query.getAfterMapVersion() > baseVersion)
-                || isOutdated(page)) {
+                || (query.hasAfterMapVersion() && query.getAfterMapVersion() > baseVersion)) {
+            return space.chunkCount() != formerChunkCount;
+        }
+        isCoordinatorOutdated = isOutdated(page);
+        if (isCoordinatorOutdated) {
             return space.chunkCount() != formerChunkCount;
         }
         env.tracer().hitProbe(ClientProbe.ROUTE_PAGE_INSTALLED);
@@ -214,7 +247,7 @@ final class RouteTable {
         return hint != NO_SHARD ? hint : owners.getOwner(chunk);
     }
 
-    private int getChunk(long position) {
+    int getChunk(long position) {
         followTopology();
         return space.getChunk(position);
     }

@@ -47,7 +47,17 @@ final class ShardQueries {
         sendToNode(LeaderCache.NO_NODE, query, timeoutMs, callback);
     }
 
+    /** Sends a scan to the leader of its shard, whatever the route is. NOT_OWNER is a final reply, and changes no route. */
+    void sendUnroutedScan(ShardQuery.Builder query, long timeoutMs, Consumer<QueryResult> callback) {
+        startCall(LeaderCache.NO_NODE, false, query, timeoutMs, callback);
+    }
+
     void sendToNode(int node, ShardQuery.Builder query, long timeoutMs, Consumer<QueryResult> callback) {
+        startCall(node, query.hasScanKeys(), query, timeoutMs, callback);
+    }
+
+    private void startCall(
+            int node, boolean isRouted, ShardQuery.Builder query, long timeoutMs, Consumer<QueryResult> callback) {
         if (calls.size() >= MAX_PENDING_QUERIES) {
             String reason = "the client already has " + MAX_PENDING_QUERIES + " shard queries pending";
             env.scheduler()
@@ -55,7 +65,7 @@ final class ShardQueries {
             return;
         }
         Call call =
-                new Call(node, query.setRequestId(nextRequestId++).setRestoreToken(restoreToken), timeoutMs, callback);
+                new Call(node, isRouted, query.setRequestId(nextRequestId++).setRestoreToken(restoreToken), timeoutMs, callback);
         calls.put(query.getRequestId(), call);
         call.sendAttempt();
     }
@@ -90,6 +100,9 @@ final class ShardQueries {
     /** One query and all of its attempts. */
     private final class Call {
         private final int fixedNode;
+        /** Whether each attempt goes to the presumed owner of the scan's position. */
+        private final boolean isRouted;
+
         private final ShardQuery.Builder query;
         private final Consumer<QueryResult> callback;
         private final Cancellable deadlineTimer;
@@ -101,8 +114,9 @@ final class ShardQueries {
         private int attemptCount;
         private int timeoutCount;
 
-        Call(int fixedNode, ShardQuery.Builder query, long timeoutMs, Consumer<QueryResult> callback) {
+        Call(int fixedNode, boolean isRouted, ShardQuery.Builder query, long timeoutMs, Consumer<QueryResult> callback) {
             this.fixedNode = fixedNode;
+            this.isRouted = isRouted;
             this.query = query;
             this.callback = callback;
             this.deadlineTimer = env.scheduler()
@@ -114,9 +128,9 @@ final class ShardQueries {
 
         void sendAttempt() {
             attemptCount++;
-            if (query.hasScanKeys()) {
+            if (isRouted) {
                 if (Backoff.getDelayMs(attemptCount) > 0) {
-                    routes.onOwnerUnavailable();
+                    routes.onOwnerUnavailable(getScanPosition());
                 }
                 query.setShard(routes.getOwner(getScanPosition()));
             }
@@ -149,7 +163,9 @@ final class ShardQueries {
                 case RESULT_CODE_INVALID -> onInvalid(peer, reply.getRefusal());
                 case RESULT_CODE_SNAPSHOT_EXPIRED -> failCall(reply.getCode(), "no longer has the open snapshot");
                 default -> {
-                    if (peer == node) {
+                    if (reply.getCode() == ResultCode.RESULT_CODE_NOT_OWNER && query.hasScanKeys() && !isRouted) {
+                        finishCall(new QueryResult(reply, peer, "shard " + query.getShard() + " does not own the chunk"));
+                    } else if (peer == node) {
                         applyHints(reply);
                         scheduleRetry();
                     }
@@ -182,7 +198,7 @@ final class ShardQueries {
             ResultCode code = reply.getCode();
             if (code == ResultCode.RESULT_CODE_NOT_LEADER || code == ResultCode.RESULT_CODE_LEADERSHIP_LOST) {
                 leaders.onRefusal(query.getShard(), node, reply.getLeaderNode());
-            } else if (code == ResultCode.RESULT_CODE_NOT_OWNER && query.hasScanKeys()) {
+            } else if (code == ResultCode.RESULT_CODE_NOT_OWNER && isRouted) {
                 int ownerHint = reply.hasOwnerShard() ? reply.getOwnerShard() : RouteTable.NO_SHARD;
                 routes.observeMapVersion(reply.getMapVersion());
                 routes.observeChunkCount(reply.getChunkCount());

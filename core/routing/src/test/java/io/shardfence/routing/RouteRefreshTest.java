@@ -110,9 +110,9 @@ class RouteRefreshTest {
         refreshRoutes(6, HALF_COUNT, UNCHANGED_OWNER, HALF_COUNT, 0);
 
         assertThat(listOwners(earlyTable)).containsExactly(1, 0);
-        earlyTable.onOwnerUnavailable();
+        earlyTable.onOwnerUnavailable(0);
         assertThat(cluster.adminRequests).isEmpty();
-        lateTable.onOwnerUnavailable();
+        lateTable.onOwnerUnavailable(0);
         assertThat(answerQuery(6, CHUNK_COUNT, 1).hasAfterMapVersion()).isFalse();
     }
 
@@ -122,7 +122,7 @@ class RouteRefreshTest {
         int requestCount = 0;
         for (int elapsedMs = 0; elapsedMs < 10_000; elapsedMs++) {
             cluster.scheduler.runFor(1);
-            routes.onOwnerUnavailable();
+            routes.onOwnerUnavailable(0);
             if (!cluster.adminRequests.isEmpty()) {
                 assertThat(cluster.adminRequests.get(0).node()).isNotEqualTo(LEADER);
                 answerQuery(5, CHUNK_COUNT, UNCHANGED_OWNER);
@@ -139,7 +139,7 @@ class RouteRefreshTest {
         RouteTable table = createTable(VersionRange.VERSION_9 - 1);
         for (int refresh = 0; refresh < 2; refresh++) {
             cluster.scheduler.runFor(1_000);
-            table.onOwnerUnavailable();
+            table.onOwnerUnavailable(0);
             for (int start = 0; start < CHUNK_COUNT; start += RoutePages.MAX_CHUNK_COUNT) {
                 int end = Math.min(CHUNK_COUNT, start + RoutePages.MAX_CHUNK_COUNT);
                 assertThat(answerQuery(5, end - start, 1))
@@ -167,7 +167,7 @@ class RouteRefreshTest {
 
     private RoutePageQuery refreshRoutes(long mapVersion, int... runs) {
         cluster.scheduler.runFor(1_000);
-        routes.onOwnerUnavailable();
+        routes.onOwnerUnavailable(0);
         return answerQuery(mapVersion, runs);
     }
 

@@ -11,6 +11,7 @@ import io.shardfence.protocol.wire.AddShardsCommand;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.JobState;
 import io.shardfence.protocol.wire.RowCursor;
+import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.routing.QueryResult;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.RuleSet;
@@ -20,6 +21,8 @@ import io.shardfence.simulator.cluster.SimulatedNode;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node misses changes, and starts again when the coordinators have no quorum. Shard 0 begins with every chunk. */
 class RoutingWithoutQuorumTest {
@@ -30,6 +33,7 @@ class RoutingWithoutQuorumTest {
             new Simulation(1, ClusterShape.createStopped(6, SHARD_COUNT, 2, 1, 8), RuleSet.PRODUCTION, 8);
     private final SimulatedCluster cluster = simulation.getCluster();
     private final List<SimulatedNode> coordinators;
+    private int lastJobNumber;
 
     RoutingWithoutQuorumTest() {
         simulation.startCluster();
@@ -73,9 +77,47 @@ class RoutingWithoutQuorumTest {
         restartWithoutQuorum(coordinator);
 
         assertRowsAreReadable(cluster.startClient());
-        QueryResult page = simulation.awaitResult(callback ->
-                cluster.startClient().client().scanKeys(RowCursor.getDefaultInstance(), 100, TIMEOUT_MS, callback));
-        assertThat(page.reply().getRowsList()).isNotEmpty();
+        assertRowsAreScannable(cluster.startClient());
+    }
+
+    /** The chunks return to the map's owner, and may leave it again. The clients are idle meanwhile, so their hints stay. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void hintToADeadShardIsReplaced(boolean movesAgain) {
+        List<Integer> deadServers = cluster.getTopology().getShards(0).getReplicasList();
+        List<Integer> survivingShards = cluster.getTopology().getShardsList().stream()
+                .filter(shard -> shard.getReplicasList().stream().filter(deadServers::contains).count() <= 1)
+                .map(ShardInfo::getId)
+                .toList();
+        moveChunks(survivingShards.get(0));
+        SimulatedClient reader = cluster.startClient();
+        SimulatedClient scanner = cluster.startClient();
+        assertRowsAreReadable(reader);
+        assertRowsAreReadable(scanner);
+        simulation.getScheduler().runFor(2_000);
+        coordinators.get(0).getProcess().crash();
+        moveChunks(0);
+        coordinators.subList(1, 3).forEach(node -> node.getProcess().pause());
+        assertRowsAreReadable(reader);
+        assertRowsAreReadable(scanner);
+        simulation.getScheduler().runFor(5_000);
+        coordinators.subList(1, 3).forEach(node -> node.getProcess().resume());
+        moveChunks(survivingShards.get(0));
+        if (movesAgain) {
+            moveChunks(survivingShards.get(1));
+        }
+        restartWithoutQuorum(coordinators.get(0));
+        deadServers.forEach(node -> cluster.getNode(node).getProcess().crash());
+        simulation.getScheduler().runFor(5_000);
+
+        assertRowsAreReadable(reader);
+        assertRowsAreScannable(scanner);
+    }
+
+    private void assertRowsAreScannable(SimulatedClient client) {
+        QueryResult page = simulation.awaitResult(
+                callback -> client.client().scanKeys(RowCursor.getDefaultInstance(), 100, TIMEOUT_MS, callback));
+        assertThat(page.reply().getRowsList()).as(page.reason()).isNotEmpty();
     }
 
     private void moveChunksToNewShard() {
@@ -89,7 +131,7 @@ class RoutingWithoutQuorumTest {
     }
 
     private void moveChunks(int shard) {
-        String jobId = "job-" + shard;
+        String jobId = "job-" + ++lastJobNumber;
         simulation.requireOutcome(Commands.createReshard(jobId, "0%..100%", shard), OUTCOME_STATUS_OK);
         simulation.waitWhile(() -> Optional.of(simulation.readJob(jobId))
                 .filter(job -> job.getState() != JobState.JOB_STATE_COMMITTED)
