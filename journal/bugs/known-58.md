@@ -25,7 +25,7 @@ It no longer checks that the first attempt is fast. A router that can never writ
 
 It is deterministic, and had failed with [a change of the commit index](../decisions/packets-per-write.md) that was then reverted.
 
-**Cause.** The change moved a known window. A restored node deletes its marker before its group has revoked the node that missed the restore. After a power cut in between, it waits for that node, which stays parked until a coordinator is verified. Repeating `restore --volumes` ends the wait.
+**Cause.** The change moved a known window, [known-35](known-35.md). A restored node deletes its marker before its group has revoked the node that missed the restore. After a power cut in between, it waits for that node, which stays parked until a coordinator is verified. Repeating `restore --volumes` ends the wait.
 
 | Power cut after the command's reply, tried from 0 to 3,000 ms | The cluster waits at |
 |---|---|

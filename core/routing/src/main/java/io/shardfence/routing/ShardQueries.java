@@ -64,8 +64,8 @@ final class ShardQueries {
                     .defer(() -> callback.accept(QueryResult.createFailure(ResultCode.RESULT_CODE_OVERLOADED, reason)));
             return;
         }
-        Call call =
-                new Call(node, isRouted, query.setRequestId(nextRequestId++).setRestoreToken(restoreToken), timeoutMs, callback);
+        Call call = new Call(
+                node, isRouted, query.setRequestId(nextRequestId++).setRestoreToken(restoreToken), timeoutMs, callback);
         calls.put(query.getRequestId(), call);
         call.sendAttempt();
     }
@@ -114,7 +114,12 @@ final class ShardQueries {
         private int attemptCount;
         private int timeoutCount;
 
-        Call(int fixedNode, boolean isRouted, ShardQuery.Builder query, long timeoutMs, Consumer<QueryResult> callback) {
+        Call(
+                int fixedNode,
+                boolean isRouted,
+                ShardQuery.Builder query,
+                long timeoutMs,
+                Consumer<QueryResult> callback) {
             this.fixedNode = fixedNode;
             this.isRouted = isRouted;
             this.query = query;
@@ -164,7 +169,8 @@ final class ShardQueries {
                 case RESULT_CODE_SNAPSHOT_EXPIRED -> failCall(reply.getCode(), "no longer has the open snapshot");
                 default -> {
                     if (reply.getCode() == ResultCode.RESULT_CODE_NOT_OWNER && query.hasScanKeys() && !isRouted) {
-                        finishCall(new QueryResult(reply, peer, "shard " + query.getShard() + " does not own the chunk"));
+                        finishCall(
+                                new QueryResult(reply, peer, "shard " + query.getShard() + " does not own the chunk"));
                     } else if (peer == node) {
                         applyHints(reply);
                         scheduleRetry();

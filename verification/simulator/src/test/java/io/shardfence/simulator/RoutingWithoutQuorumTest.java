@@ -86,7 +86,10 @@ class RoutingWithoutQuorumTest {
     void hintToADeadShardIsReplaced(boolean movesAgain) {
         List<Integer> deadServers = cluster.getTopology().getShards(0).getReplicasList();
         List<Integer> survivingShards = cluster.getTopology().getShardsList().stream()
-                .filter(shard -> shard.getReplicasList().stream().filter(deadServers::contains).count() <= 1)
+                .filter(shard -> shard.getReplicasList().stream()
+                                .filter(deadServers::contains)
+                                .count()
+                        <= 1)
                 .map(ShardInfo::getId)
                 .toList();
         moveChunks(survivingShards.get(0));

@@ -10,6 +10,7 @@ import io.shardfence.client.DataResult;
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeDisk;
 import io.shardfence.fakes.FakeNetwork;
+import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.Histories;
 import io.shardfence.protocol.Users;
@@ -161,16 +162,7 @@ class VolumeMarkerTest {
     @ParameterizedTest
     @CsvSource({"0, 0, false", "0, 1000, true", "0, 3000, false", "3, 0, false", "3, 1000, true", "3, 3000, false"})
     void nodeThatMissedTheRestoreJoinsAtAColdStart(int lateIndex, long uptimeMs, boolean repeatsCommand) {
-        takeSnapshots();
-        restoreSnapshots(nodes);
-        List<SimulatedNode> others = new ArrayList<>(nodes);
-        others.remove(lateIndex);
-        startNodes(others);
-        restoreVolumes(OUTCOME_STATUS_OK);
-        simulation.getScheduler().runFor(uptimeMs);
-        others.forEach(node -> node.getProcess().powerOff());
-
-        startNodes(nodes);
+        cutPowerAfterRestore(lateIndex, uptimeMs);
         if (repeatsCommand) {
             restoreVolumes(OUTCOME_STATUS_OK);
             simulation.getScheduler().runFor(10_000);
@@ -178,6 +170,17 @@ class VolumeMarkerTest {
 
         assertThat(readValue()).contains("before");
         assertThat(nodes).allMatch(node -> node.getHistory().isVerified());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void powerCutBeforeTheLateNodeIsRevokedNeedsNoCommand(int lateIndex) {
+        cutPowerAfterRestore(lateIndex, 1_000);
+
+        Optional<String> value = readValue();
+
+        assertThat(value).isIn(Optional.empty(), Optional.of("before"));
+        KnownBugs.expectFailure("known-35", () -> assertThat(value).contains("before"));
     }
 
     @Test
@@ -662,6 +665,20 @@ class VolumeMarkerTest {
         assertThat(readValue()).contains("before");
         List<String> validUsers = Users.listNames(cluster.getTopology().getUserTable());
         assertThat(outcome.getUsersList()).isEqualTo(validUsers).contains(Users.RESP_PASSWORD);
+    }
+
+    /** The node at {@code lateIndex} misses the restore. All nodes start after the power cut. */
+    private void cutPowerAfterRestore(int lateIndex, long uptimeMs) {
+        takeSnapshots();
+        restoreSnapshots(nodes);
+        List<SimulatedNode> others = new ArrayList<>(nodes);
+        others.remove(lateIndex);
+        startNodes(others);
+        restoreVolumes(OUTCOME_STATUS_OK);
+        simulation.getScheduler().runFor(uptimeMs);
+        others.forEach(node -> node.getProcess().powerOff());
+
+        startNodes(nodes);
     }
 
     private void restoreUnmarkedVolumes() {
