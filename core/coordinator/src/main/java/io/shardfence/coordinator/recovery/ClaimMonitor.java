@@ -30,6 +30,7 @@ final class ClaimMonitor {
     private final RequestPacer pacer = new RequestPacer();
     private final Map<Integer, ShardInventory> claims = new TreeMap<>();
     private final Map<Integer, Long> refreshTimesMs = new TreeMap<>();
+    private final DepartureFilter departureFilter = new DepartureFilter(refreshTimesMs::clear);
     /** The map version of each claim that the last comparison has found outdated, by shard. */
     private Map<Integer, Long> outdatedVersions = Map.of();
 
@@ -40,7 +41,11 @@ final class ClaimMonitor {
         this.env = env;
     }
 
-    void onClaim(ShardInventory claim) {
+    void onClaim(ShardInventory inventory) {
+        ShardInventory claim = departureFilter.filterInventory(inventory);
+        if (claim == null) {
+            return;
+        }
         refreshTimesMs.put(claim.getShard(), env.scheduler().getNowMs() + MAX_CLAIM_AGE_MS);
         hasNewClaims |= !claim.equals(claims.put(claim.getShard(), claim));
     }

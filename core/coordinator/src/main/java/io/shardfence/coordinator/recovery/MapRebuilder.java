@@ -39,6 +39,7 @@ final class MapRebuilder {
     private final Predicate<RecoveryStep.Builder> proposeStep;
     private final RequestPacer pacer = new RequestPacer();
     private final Map<Integer, ShardInventory> inventories = new TreeMap<>();
+    private final DepartureFilter departureFilter = new DepartureFilter(inventories::clear);
     private @Nullable Progress<RecoveredMap> map;
     private boolean isAssembling;
     private long assemblyTimeMs;
@@ -72,7 +73,10 @@ final class MapRebuilder {
                 || fence.getChunkCount() > topology.getChunkCount()) {
             outdated = true;
         } else if (fence.getHistoryNumber() == topology.getHistoryNumber() && map == null && !isAssembling) {
-            inventories.put(inventory.getShard(), inventory);
+            ShardInventory filtered = departureFilter.filterInventory(inventory);
+            if (filtered != null) {
+                inventories.put(inventory.getShard(), filtered);
+            }
         }
     }
 
@@ -93,11 +97,9 @@ final class MapRebuilder {
             return new Progress.Waiting<>("the shards have changed since the recovery began");
         }
         if (map == null && !isAssembling) {
-            List<Integer> missingShards = topology.getShardsList().stream()
-                    .filter(shard -> shard.getStatus() != ShardStatus.SHARD_STATUS_FORMING)
-                    .map(ShardInfo::getId)
-                    .filter(shard -> !inventories.containsKey(shard))
-                    .toList();
+            // The filter needs the map version of every shard before an inventory is requested again.
+            List<Integer> silentShards = listShardsWithout(departureFilter::hasMapVersion);
+            List<Integer> missingShards = silentShards.isEmpty() ? listShardsWithout(inventories::containsKey) : silentShards;
             if (!missingShards.isEmpty()) {
                 pacer.takeDueTargets(missingShards.stream(), env.scheduler().getNowMs())
                         .forEach(this::sendFence);
@@ -115,6 +117,14 @@ final class MapRebuilder {
             return new Progress.Waiting<>("logging the chunk map");
         }
         return map;
+    }
+
+    private List<Integer> listShardsWithout(Predicate<Integer> hasAnswer) {
+        return topology.getShardsList().stream()
+                .filter(shard -> shard.getStatus() != ShardStatus.SHARD_STATUS_FORMING)
+                .map(ShardInfo::getId)
+                .filter(hasAnswer.negate())
+                .toList();
     }
 
     /** With millions of hints that outlasts the coordinators' failure timeout, so it runs in the background. */
