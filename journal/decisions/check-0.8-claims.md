@@ -8,12 +8,12 @@ A model that had not written them attacked 089176bf, 5ebc8b05, 02f2fe1b, eaface0
 |---|---|---|---|
 | [arrivals-3](../bugs/arrivals-3.md) | `salvage` put current rows into `FILE.outdated` | Yes | Fixed |
 | [arrivals-2](../bugs/arrivals-2.md) | Comparisons of claims block the coordinators' leader | Yes | Fixed |
-| arrivals-1 | The limit of [orders-3](../bugs/orders-3.md): after `--trust-disks`, a donor serves stale rows while its recipient is down. 5 of 5 reads, in 3 of 3 runs with verified servers. They were refused once the recipient ran. | No: 0.7.0 serves them afterwards too | Open. The command waives the promises, and a wait without a timeout would keep shards down. |
-| Heap | A recovery's heap grows with all past moves; see below | Yes | Open |
+| [arrivals-1](../bugs/arrivals-1.md) | The limit of [orders-3](../bugs/orders-3.md): after `--trust-disks`, a donor serves stale rows while its recipient is down. 5 of 5 reads, in 3 of 3 runs with verified servers. They were refused once the recipient ran. | No: 0.7.0 serves them afterwards too | Fixed |
+| [arrivals-4](../bugs/arrivals-4.md) | A recovery's heap grows with all past moves; see below | Yes | Fixed |
 
 ## Cost
 
-Generated inventories of 4,000 shards and 1.8 million chunks, after random moves of single chunks, were passed to `RecoveredMap`. The first row omits the new fields, as 8b5df027 does.
+These figures precede the fix of arrivals-4. Generated inventories of 4,000 shards and 1.8 million chunks, after random moves of single chunks, were passed to `RecoveredMap`. The first row omits the new fields, as 8b5df027 does.
 
 | Past moves | On the wire, MiB | Heap, MiB | Assembly, s | One comparison of `ClaimMonitor`, s |
 |---|---|---|---|---|
@@ -48,3 +48,12 @@ By reading, outside a recovery:
 | `RecoveryOrdersTest` | Stricter: one more assertion, with the same seeds and draws. |
 | `AbortedPreparedCopyTest`, `UnnamedLossTest`, `RecoveredOwnerTest`, `LossAcceptanceEndTest` | As strict or stricter. |
 | `OutdatedRowsSeedsTest` | 52040214 narrows its workload to two lagging servers, which its message omits. A third can stop a shard by [known-29](../bugs/known-29.md), which is not this test's subject. |
+
+## Review of this check's fixes
+
+Another model read both, and found no defect. It ran `SlowClaimComparisonTest`, but no salvage.
+
+| Fix | Verdict |
+|---|---|
+| 93f1a866, arrivals-2 | Correct. The background reads only copied maps of immutable messages, and a late result changes only its own, possibly discarded, object. A shard obeys a late suspension only at the compared map version. A shard that goes on during the assembly still restarts the recovery. Both tests use simulated time. |
+| 86854873, arrivals-3 | Correct. It only removes positions from the outdated set, and on equal versions both files keep the rows. The fallback for 0.7.0 is the former rule. Each contested extent visits all later claims, which is slow only if thousands are contested. Its test uses fake replicas, so no test checks that a real server sets `extent_map_version`. |

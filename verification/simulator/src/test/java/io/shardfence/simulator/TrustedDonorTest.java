@@ -5,6 +5,7 @@ import static io.shardfence.simulator.LostNodesScript.KEY_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import io.shardfence.client.DataResult;
 import io.shardfence.fakes.FakeDisk;
 import io.shardfence.protocol.Positions;
@@ -46,14 +47,57 @@ class TrustedDonorTest extends OutageScenario {
         assertRecoveryServesCurrentRows(false);
     }
 
+    /** arrivals-1. */
+    @Test
+    void donorWaitsForARecipientWhoseServersAreDown() {
+        trustDisksWithoutRecipient(List.of(1, 2));
+
+        assertThat(isRollbackReported()).isFalse();
+        assertThat(readMovedValues()).isEmpty();
+        assertThat(isDonorInDoubt()).isTrue();
+        assertThat(script.runRequest(AdminRequest.newBuilder().setStatus(StatusQuery.getDefaultInstance()))
+                        .toString())
+                .contains("shard 0 cannot serve without a report from shard 1");
+
+        script.restartNodes(listReplicas(RECIPIENT));
+        script.simulation.waitUntil(
+                "the recipient has a leader",
+                () -> cluster.findShardLeader(RECIPIENT).isPresent());
+        cluster.getScheduler().runFor(15_000);
+        assertThat(isRollbackReported()).isTrue();
+        assertRecoveryServesCurrentRows(false);
+    }
+
+    @Test
+    void donorServesOnceTheSilentShardsServersAreDeclaredLost() {
+        trustDisksWithoutRecipient(List.of());
+        assertThat(isDonorInDoubt()).isTrue();
+
+        script.simulation.<Message>awaitResult(
+                callback -> script.sendRequest(listReplicas(RECIPIENT), false, callback));
+
+        script.simulation.waitUntil("the donor is corrected", () -> !isDonorInDoubt());
+        assertThat(countReadableRows()).isPositive();
+        assertThat(readMovedValues()).isEmpty();
+    }
+
     @Test
     void donorServesNoStaleRowOnceTheCoordinatorsReportTheirRollback() {
         restartAfterPowerCut(List.of(1, 2));
+        // The gate has a timeout only while the silent shard's servers all run. These cannot elect a leader.
+        List<Integer> recipientIds = cluster.getTopology().getShards(RECIPIENT).getReplicasList();
+        recipientIds.forEach(
+                sender -> recipientIds.forEach(receiver -> cluster.getNetwork().blockLink(sender, receiver)));
+        script.restartNodes(listReplicas(RECIPIENT).subList(2, 3));
         trustDisks(getNodes(1, 2));
         trustDisks(listReplicas(DONOR).subList(0, 2));
         script.simulation.waitUntil("the donor is confirmed without the recipient", () -> !isDonorInDoubt());
 
-        trustDisks(listReplicas(RECIPIENT).subList(0, 2));
+        cluster.getNetwork().unblockAllLinks();
+        script.simulation.waitUntil(
+                "the recipient has a leader",
+                () -> cluster.findShardLeader(RECIPIENT).isPresent());
+        cluster.getScheduler().runFor(5_000);
 
         assertThat(isRollbackReported()).isTrue();
         assertThat(readMovedValues()).allMatch(value -> value > lastValueBeforeMove);
@@ -80,15 +124,27 @@ class TrustedDonorTest extends OutageScenario {
         assertThat(readMovedValues()).allMatch(value -> value > lastValueBeforeMove);
     }
 
-    /** Two of the donor's servers and {@code oldCoordinatorIds} start on old disks. One replica of each group stays down. */
+    /** One replica of each group stays down. */
     private void restartAfterPowerCut(List<Integer> oldCoordinatorIds) {
-        startCluster(ClusterShape.createStopped(6, 2, 16, 2, 4));
-        List<SimulatedNode> coordinators = getNodes(1, 2);
+        cutPowerAfterMove(2, oldCoordinatorIds);
+        script.restartNodes(Stream.of(
+                        getNodes(1, 2),
+                        listReplicas(DONOR).subList(0, 2),
+                        listReplicas(RECIPIENT).subList(0, 2))
+                .flatMap(List::stream)
+                .toList());
+    }
+
+    /** Two of the donor's servers and {@code oldCoordinatorIds} get old disks. */
+    private void cutPowerAfterMove(int shardCount, List<Integer> oldCoordinatorIds) {
+        startCluster(ClusterShape.createStopped(3 * shardCount, shardCount, 16, shardCount, 4));
         List<SimulatedNode> donors = listReplicas(DONOR).subList(0, 2);
-        List<SimulatedNode> recipients = listReplicas(RECIPIENT).subList(0, 2);
         assertThat(listReplicas(RECIPIENT)).doesNotContainAnyElementsOf(listReplicas(DONOR));
+        // A third shard's current disks would show the rollback, because it logs the stop after the move.
+        List<SimulatedNode> bystanders = shardCount > 2 && !oldCoordinatorIds.isEmpty() ? listReplicas(2) : List.of();
         List<SimulatedNode> oldNodes = Stream.concat(
-                        donors.stream(), oldCoordinatorIds.stream().map(cluster::getNode))
+                        Stream.concat(donors.stream(), bystanders.stream()),
+                        oldCoordinatorIds.stream().map(cluster::getNode))
                 .toList();
         List<FakeDisk> oldDisks =
                 oldNodes.stream().map(node -> node.getDisk().copy()).toList();
@@ -97,9 +153,6 @@ class TrustedDonorTest extends OutageScenario {
 
         NodeFaults.powerOff(cluster.getAllNodes());
         IntStream.range(0, oldNodes.size()).forEach(index -> oldNodes.get(index).replaceDisk(oldDisks.get(index)));
-        script.restartNodes(Stream.of(coordinators, donors, recipients)
-                .flatMap(List::stream)
-                .toList());
     }
 
     /** The coordinators come first. {@code firstShard} reports to them before {@code secondShard} has a leader. */
@@ -107,6 +160,20 @@ class TrustedDonorTest extends OutageScenario {
         trustDisks(getNodes(1, 2));
         trustDisks(listReplicas(firstShard).subList(0, 2));
         trustDisks(listReplicas(secondShard).subList(0, 2));
+    }
+
+    /** A third shard runs, because servers serve only beside most witness shards. */
+    private void trustDisksWithoutRecipient(List<Integer> oldCoordinatorIds) {
+        cutPowerAfterMove(3, oldCoordinatorIds);
+        script.restartNodes(Stream.of(getNodes(1, 2), listReplicas(DONOR).subList(0, 2), listReplicas(2))
+                .flatMap(List::stream)
+                .toList());
+        trustDisks(getNodes(1, 2));
+        // The manual says to repeat the command while a shard waits.
+        for (int count = 0; count < 3; count++) {
+            trustDisks(listReplicas(DONOR).subList(0, 2));
+        }
+        cluster.getScheduler().runFor(60_000);
     }
 
     private void moveRangeAndWriteKeys() {

@@ -1,6 +1,7 @@
 package io.shardfence.coordinator.move;
 
 import io.shardfence.coordinator.context.LeaderContext;
+import io.shardfence.coordinator.context.SilentShards;
 import io.shardfence.protocol.wire.ShardReport;
 import io.shardfence.protocol.wire.ShardStatus;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
@@ -11,7 +12,10 @@ import java.util.function.IntConsumer;
  * may have lost the same commit as that shard, and only the report of the move's other shard shows it.
  */
 final class CorrectionGate {
-    /** A shard without a quorum must not keep the others down. If it shows a rollback later, {@code ClaimMonitor} suspends the donor again. */
+    /**
+     * It counts from when no silent shard has an absent replica, because an operator then has no way to end the wait. If such a shard shows
+     * a rollback later, {@code ClaimMonitor} suspends the donor again.
+     */
     private static final long MAX_DELAY_MS = 10_000;
 
     private final LeaderContext context;
@@ -36,6 +40,9 @@ final class CorrectionGate {
     }
 
     void onTick() {
+        if (!deferredShards.isEmpty()) {
+            extendDeadline();
+        }
         if (!deferredShards.isEmpty() && isOpen()) {
             deferredShards.forEach(markChanged);
             deferredShards.clear();
@@ -47,7 +54,17 @@ final class CorrectionGate {
         while (firstUnreportedShard < shardCount && showsNoRollback(firstUnreportedShard)) {
             firstUnreportedShard++;
         }
-        return firstUnreportedShard == shardCount || context.getNowMs() >= deadlineMs;
+        return firstUnreportedShard == shardCount || (context.getNowMs() >= deadlineMs && !extendDeadline());
+    }
+
+    /** Restarts the timeout and returns true if a silent shard has an absent replica. */
+    private boolean extendDeadline() {
+        boolean hasAwaitedShard =
+                new SilentShards(context).streamAwaitedShards().findAny().isPresent();
+        if (hasAwaitedShard) {
+            deadlineMs = context.getNowMs() + MAX_DELAY_MS;
+        }
+        return hasAwaitedShard;
     }
 
     private boolean showsNoRollback(int shard) {

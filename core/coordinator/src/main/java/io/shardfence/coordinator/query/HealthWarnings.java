@@ -3,6 +3,7 @@ package io.shardfence.coordinator.query;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.context.ServerStates;
 import io.shardfence.coordinator.context.ShardRanges;
+import io.shardfence.coordinator.context.SilentShards;
 import io.shardfence.coordinator.state.Membership;
 import io.shardfence.protocol.Defaults;
 import io.shardfence.protocol.Groups;
@@ -25,6 +26,7 @@ record HealthWarnings(LeaderContext context, List<GroupCondition> groups) {
     List<String> describeWarnings() {
         List<String> warnings = new ArrayList<>();
         describeLostQuorums().ifPresent(warnings::add);
+        describeDeferredCorrections().ifPresent(warnings::add);
         List<String> lostShards = groups.stream()
                 .filter(this::hasOnlyLostVoters)
                 .map(group -> Groups.formatName(group.getGroup()))
@@ -73,6 +75,34 @@ record HealthWarnings(LeaderContext context, List<GroupCondition> groups) {
                             + " besides those of its replicas, and those two must not both be in the zone or on the host of one replica");
         }
         return warnings;
+    }
+
+    private Optional<String> describeDeferredCorrections() {
+        List<String> continuedShards = groups.stream()
+                .filter(group -> group.getGroup() != Groups.COORDINATOR)
+                .map(group -> context.reports().getReport(group.getGroup()))
+                .filter(report -> report.getOwnershipDoubtId() != 0 && !report.getDoubtIsCheck())
+                .map(report -> Groups.formatName(report.getShard()))
+                .toList();
+        SilentShards silentShards = new SilentShards(context);
+        List<Integer> awaitedShards =
+                continuedShards.isEmpty() || context.state().isRolledBack()
+                        ? List.of()
+                        : silentShards.streamAwaitedShards().boxed().toList();
+        if (awaitedShards.isEmpty()) {
+            return Optional.empty();
+        }
+        List<String> names = awaitedShards.stream()
+                .flatMap(shard -> silentShards.listAbsentReplicas(shard).stream())
+                .distinct()
+                .sorted()
+                .map(context.liveness()::getNodeName)
+                .toList();
+        return Optional.of("after `recover`, " + joinNames(continuedShards) + " cannot serve without a report from "
+                + joinNames(awaitedShards.stream().map(Groups::formatName).toList())
+                + ", to which chunks may have moved: start " + joinNames(names)
+                + ". If their disks are lost for good, end the wait by declaring that; begin with "
+                + RecoveryAdvice.formatLostNodesCommand(names));
     }
 
     private boolean hasOnlyLostVoters(GroupCondition group) {

@@ -28,13 +28,15 @@ final class DepartureFilter {
     }
 
     /** Returns null if the caller must request {@code inventory} again, after those of the other shards. That happens once for a shard. */
-    @Nullable ShardInventory filterInventory(ShardInventory inventory) {
+    @Nullable
+    ShardInventory filterInventory(ShardInventory inventory) {
         Long previousVersion = mapVersionsByShard.put(inventory.getShard(), inventory.getMapVersion());
         if (previousVersion != null && previousVersion > inventory.getMapVersion()) {
             invalidateResults.run();
         }
         List<ChunkTransfer> departures = inventory.getDeparturesList().stream()
-                .filter(departure -> departure.getMapVersion() > mapVersionsByShard.getOrDefault(departure.getRecipient(), 0L))
+                .filter(departure ->
+                        departure.getMapVersion() > mapVersionsByShard.getOrDefault(departure.getRecipient(), 0L))
                 .toList();
         int uncheckedRangeCount = departures.stream()
                 .filter(departure -> !hasMapVersion(departure.getRecipient()))
@@ -42,6 +44,9 @@ final class DepartureFilter {
                 .sum();
         return previousVersion == null && uncheckedRangeCount > MAX_UNCHECKED_RANGE_COUNT
                 ? null
-                : inventory.toBuilder().clearDepartures().addAllDepartures(departures).build();
+                : inventory.toBuilder()
+                        .clearDepartures()
+                        .addAllDepartures(departures)
+                        .build();
     }
 }

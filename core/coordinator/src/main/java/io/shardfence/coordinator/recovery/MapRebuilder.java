@@ -99,7 +99,8 @@ final class MapRebuilder {
         if (map == null && !isAssembling) {
             // The filter needs the map version of every shard before an inventory is requested again.
             List<Integer> silentShards = listShardsWithout(departureFilter::hasMapVersion);
-            List<Integer> missingShards = silentShards.isEmpty() ? listShardsWithout(inventories::containsKey) : silentShards;
+            List<Integer> missingShards =
+                    silentShards.isEmpty() ? listShardsWithout(inventories::containsKey) : silentShards;
             if (!missingShards.isEmpty()) {
                 pacer.takeDueTargets(missingShards.stream(), env.scheduler().getNowMs())
                         .forEach(this::sendFence);

@@ -44,19 +44,26 @@ class DepartureFilterTest {
     void lowerMapVersionInvalidatesEarlierResults() {
         filter.filterInventory(createRecipient(MOVE_COUNT));
         filter.filterInventory(createRecipient(MOVE_COUNT));
-        assertThat(filter.filterInventory(createDonor(MOVE_COUNT)).getDeparturesList()).isEmpty();
+        assertThat(filter.filterInventory(createDonor(MOVE_COUNT)).getDeparturesList())
+                .isEmpty();
         assertThat(invalidationCount).hasValue(0);
 
         filter.filterInventory(createRecipient(MOVE_COUNT - 1));
 
         assertThat(invalidationCount).hasValue(1);
-        assertThat(filter.filterInventory(createDonor(MOVE_COUNT)).getDeparturesList()).hasSize(1);
+        assertThat(filter.filterInventory(createDonor(MOVE_COUNT)).getDeparturesList())
+                .hasSize(1);
     }
 
     private static ShardInventory createDonor(int moveCount) {
         ShardInventory.Builder inventory = ShardInventory.newBuilder().setMapVersion(moveCount);
         for (int move = 1; move <= moveCount; move++) {
-            inventory.addDeparturesBuilder().setMoveId(move).setMapVersion(move).setRecipient(1).addRanges(ChunkSpace.createRange(move - 1, move));
+            inventory
+                    .addDeparturesBuilder()
+                    .setMoveId(move)
+                    .setMapVersion(move)
+                    .setRecipient(1)
+                    .addRanges(ChunkSpace.createRange(move - 1, move));
         }
         return inventory.build();
     }
