@@ -34,7 +34,7 @@ Figures are of 0.7.0 or its development builds, unless they name another version
 | Loads | `import` and `restore DIR` need their command until the end. Each segment of an import fails its shard's open watches. |
 | Repair | Above a mean of 12 copysets a server, a repair copies up to 1.5 times the lost replicas. |
 | Upgrades | The first start after 0.6.2 needs up to 32 MiB for a copy of the newest log segment, and its warning understates that. |
-| Volumes | Seen once under overload: reads were `UNAVAILABLE` [just after](decisions/check-0.7-volumes.md#unexplained) `restore --volumes` had exited 0. A power cut [within 2.5 s](bugs/known-58.md) of a restore that one node missed needs the command again. A sole coordinator that is restored with a cluster file which names a later one waits for that one. |
+| Volumes | Seen once under overload: reads were `UNAVAILABLE` [just after](decisions/check-0.7-volumes.md#unexplained) `restore --volumes` had exited 0. A sole coordinator that is restored with a cluster file which names a later one waits for that one. |
 | Coordinators | A shard without a leader blocks `recover --coordinators` until `recover --lost-nodes`. Empty coordinators lose settings, outcomes and the audit log. |
 | Coordinators | If half of the witness shards are lost for good, no stop is OK. |
 | Commands | A live `export` of a range that has lost rows exits 75, although no repetition helps. |
@@ -66,6 +66,7 @@ Figures are of 0.7.0 or its development builds, unless they name another version
 | Placement | Retired shards keep their empty replicas. Shards on the same servers still exchange chunks. |
 | Placement | By reading, a full server with 16 or more shards that rules pin can keep other full servers from shedding chunks. In one run on an overloaded machine, no move committed for 60 s until the load ended. |
 | Backup | Each task that collects an increment's parts decodes all base layers, which is [quadratic in the shards](bugs/extreme-1.md). One increment after a split took 100 s for 4,000 shards, where the full backup took 28. |
+| Loads | If the command of a restore was closed, and its backup has since been pruned, repeating it [exits 3](decisions/check-0.8-slow-jobs.md) although the job has committed. |
 | Page | Only the latest 100 to 200 ended jobs are listed. Under `--max-concurrent-moves 1`, ["Waiting for" is empty](bugs/page-6.md). |
 | Backup | Two live clusters with one cluster id can [share a repository](bugs/small-faults.md). |
 | Code | Three relays, two hedging clients and two histories of leaderships [remain separate](decisions/package-layers.md#what-was-not-unified). `RaftGroup` has about 730 lines. |
