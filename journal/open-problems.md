@@ -52,7 +52,7 @@ Figures are of 0.7.0 or its development builds, unless they name another version
 | Lost nodes | If donor and recipient both lose a move, its range refuses requests until an operator imports the saved rows and accepts the loss. A shard without a survivor cannot be recreated: no backup succeeds, and the remedy is `salvage` into a new cluster. |
 | Lost nodes | A node that was declared lost, but only cut off, serves until it reaches a survivor. That notice is not durable, and cannot reach a node with the certificate of a removed CA, or of 0.6.2 or earlier. |
 | Lost nodes | Below cluster version 9 the rows of an unprepared copy [are still served](bugs/lineage-1.md). `recover --coordinators` waits for replaced coordinators until they are deleted from the cluster file. |
-| Old disks | A donor that has lost the same move as the coordinators [serves its old rows](bugs/arrivals-1.md) after 10 s, if the recipient has no leader although each of its servers runs or is declared lost. Some [evidence of later moves](decisions/missed-arrivals.md) is not used. |
+| Old disks | Some [evidence of later moves](decisions/missed-arrivals.md) is not used. |
 | Old disks | A shard of one replica on an old disk has lost its later writes without a warning. So has a shard with every replica and witness on an old disk, if it has lost no move. |
 | Users | A node that has missed a removal, or is empty, serves that credential the rows that it can reach, and its own routes, until it hears of the change. |
 | Recovery | A group of three still [waits](../docs/internals/recovery.md) if a second replica crashes within 2 minutes of a silent death, or if one of three machines that each run a coordinator and a server stays off after all stopped. |

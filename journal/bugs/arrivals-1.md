@@ -21,4 +21,7 @@ The first version of the former passed without the fix, because a third shard ha
 **Cost.** If the coordinators have restarted and a shard is down, continued shards serve nothing until the operator acts, even if every disk is current. A waiting shard is no witness, so if the waiting and silent shards are most
 witness shards, the other servers stay unverified too. Servers that are only down for long must be declared lost to end the wait.
 
-**Limit.** The donor still serves its old rows if the recipient's servers are declared lost, or if they all run and elect no leader for 10 s.
+**Open.** The donor still serves its old rows if the recipient's servers are declared lost, or if they all run and elect no leader for 10 s. `donorServesNoStaleRowWhileTheRecipientsServersRunWithoutALeader` is expected to fail.
+The fix left to try is to wait without a timeout. That needs a way to give up a shard whose servers run.
+
+A second model reviewed the changed test. Only its setup differs, and that is the one case in which a donor is still confirmed early.

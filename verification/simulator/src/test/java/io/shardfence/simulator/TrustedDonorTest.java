@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.shardfence.client.DataResult;
 import io.shardfence.fakes.FakeDisk;
+import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.StatusQuery;
@@ -83,14 +84,7 @@ class TrustedDonorTest extends OutageScenario {
 
     @Test
     void donorServesNoStaleRowOnceTheCoordinatorsReportTheirRollback() {
-        restartAfterPowerCut(List.of(1, 2));
-        // The gate has a timeout only while the silent shard's servers all run. These cannot elect a leader.
-        List<Integer> recipientIds = cluster.getTopology().getShards(RECIPIENT).getReplicasList();
-        recipientIds.forEach(
-                sender -> recipientIds.forEach(receiver -> cluster.getNetwork().blockLink(sender, receiver)));
-        script.restartNodes(listReplicas(RECIPIENT).subList(2, 3));
-        trustDisks(getNodes(1, 2));
-        trustDisks(listReplicas(DONOR).subList(0, 2));
+        trustDisksBesideLeaderlessRecipient();
         script.simulation.waitUntil("the donor is confirmed without the recipient", () -> !isDonorInDoubt());
 
         cluster.getNetwork().unblockAllLinks();
@@ -102,6 +96,16 @@ class TrustedDonorTest extends OutageScenario {
         assertThat(isRollbackReported()).isTrue();
         assertThat(readMovedValues()).allMatch(value -> value > lastValueBeforeMove);
         assertRecoveryServesCurrentRows(true);
+    }
+
+    @Test
+    void donorServesNoStaleRowWhileTheRecipientsServersRunWithoutALeader() {
+        trustDisksBesideLeaderlessRecipient();
+        cluster.getScheduler().runFor(30_000);
+
+        List<Long> values = readMovedValues();
+
+        KnownBugs.expectFailure("arrivals-1", () -> assertThat(values).allMatch(value -> value > lastValueBeforeMove));
     }
 
     @Test
@@ -174,6 +178,17 @@ class TrustedDonorTest extends OutageScenario {
             trustDisks(listReplicas(DONOR).subList(0, 2));
         }
         cluster.getScheduler().runFor(60_000);
+    }
+
+    private void trustDisksBesideLeaderlessRecipient() {
+        restartAfterPowerCut(List.of(1, 2));
+        // The gate has a timeout only while the silent shard's servers all run. These cannot elect a leader.
+        List<Integer> recipientIds = cluster.getTopology().getShards(RECIPIENT).getReplicasList();
+        recipientIds.forEach(
+                sender -> recipientIds.forEach(receiver -> cluster.getNetwork().blockLink(sender, receiver)));
+        script.restartNodes(listReplicas(RECIPIENT).subList(2, 3));
+        trustDisks(getNodes(1, 2));
+        trustDisks(listReplicas(DONOR).subList(0, 2));
     }
 
     private void moveRangeAndWriteKeys() {
