@@ -84,7 +84,11 @@ class TrustedDonorTest extends OutageScenario {
 
     @Test
     void donorServesNoStaleRowOnceTheCoordinatorsReportTheirRollback() {
-        trustDisksBesideLeaderlessRecipient();
+        restartAfterPowerCut(List.of(1, 2));
+        blockRecipientLinks();
+        script.restartNodes(listReplicas(RECIPIENT).subList(2, 3));
+        trustDisks(getNodes(1, 2));
+        trustDisks(listReplicas(DONOR).subList(0, 2));
         script.simulation.waitUntil("the donor is confirmed without the recipient", () -> !isDonorInDoubt());
 
         cluster.getNetwork().unblockAllLinks();
@@ -100,7 +104,9 @@ class TrustedDonorTest extends OutageScenario {
 
     @Test
     void donorServesNoStaleRowWhileTheRecipientsServersRunWithoutALeader() {
-        trustDisksBesideLeaderlessRecipient();
+        trustDisksWithoutRecipient(List.of(1, 2));
+        blockRecipientLinks();
+        script.restartNodes(listReplicas(RECIPIENT));
         cluster.getScheduler().runFor(30_000);
 
         List<Long> values = readMovedValues();
@@ -180,15 +186,11 @@ class TrustedDonorTest extends OutageScenario {
         cluster.getScheduler().runFor(60_000);
     }
 
-    private void trustDisksBesideLeaderlessRecipient() {
-        restartAfterPowerCut(List.of(1, 2));
-        // The gate has a timeout only while the silent shard's servers all run. These cannot elect a leader.
+    /** The gate has a timeout only while the silent shard's servers all run. These cannot elect a leader. */
+    private void blockRecipientLinks() {
         List<Integer> recipientIds = cluster.getTopology().getShards(RECIPIENT).getReplicasList();
         recipientIds.forEach(
                 sender -> recipientIds.forEach(receiver -> cluster.getNetwork().blockLink(sender, receiver)));
-        script.restartNodes(listReplicas(RECIPIENT).subList(2, 3));
-        trustDisks(getNodes(1, 2));
-        trustDisks(listReplicas(DONOR).subList(0, 2));
     }
 
     private void moveRangeAndWriteKeys() {
