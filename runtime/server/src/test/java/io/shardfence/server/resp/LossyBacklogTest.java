@@ -3,6 +3,7 @@ package io.shardfence.server.resp;
 import static io.shardfence.server.resp.TestConnection.encodeCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardfence.fakes.KnownBugs;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -77,6 +78,22 @@ class LossyBacklogTest {
         connection.runLoop(Keyspace.TIMEOUT_MS - 200);
 
         assertThat(isProved).isTrue();
+    }
+
+    /** It sends 100 writes a second, and loses one segment a second. */
+    @Test
+    void slowLiveStreamIsProvedBeforeItsTimeout() {
+        requestProofAfterStall(10);
+
+        for (int writeIndex = 0; writeIndex < (Keyspace.TIMEOUT_MS - 200) / 10; writeIndex++) {
+            if (writeIndex % 100 == 0) {
+                receiveOutOfOrderSegment();
+            }
+            connection.runLoop(10);
+            connection.exchangeBytes(encodeCommand("SET", "key", "new"));
+        }
+
+        KnownBugs.expectFailure("latest-1", () -> assertThat(isProved).isTrue());
     }
 
     private void requestProofAfterStall(long roundTripMs) {
