@@ -1,4 +1,4 @@
-# Frequent backups kept a throttled reshard from catching up
+# aging-6: Frequent backups kept a throttled reshard from catching up
 
 **Found by** a model running jobs for long. With `backup schedule --every 10s` and inserts above the job's rate, the backlog swung between 3 and 5.5 MiB for 150 s.
 

@@ -1,4 +1,4 @@
-# Entry 10: the rollback guard had holes
+# audit-10: the rollback guard had holes
 
 **Found by** a model auditing the manual, which admitted them. Two goals of `rollback.pml` showed that a second election before a shard's first report, or a term that repeated the fence's exactly, let a shard accept a list without decisions that it had acted on.
 

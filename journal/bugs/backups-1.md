@@ -1,4 +1,4 @@
-# A late PUT published an empty backup, and a prune deleted the intact ones
+# backups-1: A late PUT published an empty backup, and a prune deleted the intact ones
 
 - **Found by** a model testing backups, with an S3 mock that applied a timed-out PUT after its repetition.
 - **How it showed.** `backup`, `verify --new` and `backup prune --keep 1` exited 0, and the remaining backup had none of 2,100 rows.

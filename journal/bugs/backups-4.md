@@ -1,4 +1,4 @@
-# One missing file blocked every prune for 35 days
+# backups-4: One missing file blocked every prune for 35 days
 
 - **Found by** a model testing backups, with the manual's schedule.
 - **Cause.** A prune required the files of every successor of a deleted backup, and a damaged daily backup stayed such a successor.

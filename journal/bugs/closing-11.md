@@ -1,4 +1,4 @@
-# A second start of a snapshot window rejected good snapshots
+# closing-11: A second start of a snapshot window rejected good snapshots
 
 **Found by** a model attacking the fix of [merged-2](merged-2.md), with which it was new. Two stops shared a window. The second start came 6 s after the first, while a server stalled for 2.5 s, and answered `volumes_consistent: false`.
 

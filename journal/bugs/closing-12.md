@@ -1,4 +1,4 @@
-# An unrelated shard's outage kept a loss acceptance in force
+# closing-12: An unrelated shard's outage kept a loss acceptance in force
 
 **Found by** a model attacking the fix of [lineage-4](lineage-4.md). An unrelated shard was down, and the coordinator had restarted. After an import and an acceptance, the replicas started on disks from before the import, and 60 of 60 rows were "not found".
 

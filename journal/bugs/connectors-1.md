@@ -1,4 +1,4 @@
-# One isolated server made a Java client fail healthy shards after a rotation
+# connectors-1: One isolated server made a Java client fail healthy shards after a rotation
 
 **Found by** a model testing the clients. A server was cut off from its peers during `user rotate`. With the new password, 12 to 18 of 60 keys failed as `INVALID` for as long as the partition lasted, although their shards had leaders elsewhere.
 

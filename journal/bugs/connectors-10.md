@@ -1,4 +1,4 @@
-# A writer's `import` and a reader's `export` ran unaudited, and then exited 75
+# connectors-10: A writer's `import` and a reader's `export` ran unaudited, and then exited 75
 
 **Found by** two models testing roles (also reported as week-3). Both did all their work, and then failed their last check, which only operators may request. No repetition could succeed.
 

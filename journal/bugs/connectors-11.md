@@ -1,4 +1,4 @@
-# A removed server that booted again served users who were removed later
+# connectors-11: A removed server that booted again served users who were removed later
 
 **Found by** a model testing users. A dead server was removed and booted again. 20 s after a later `user remove`, that user read and overwrote 20 of 20 rows through its RESP port, and the command had named no node.
 

@@ -1,4 +1,4 @@
-# `user remove` took a 401 for a node's confirmation
+# connectors-3: `user remove` took a 401 for a node's confirmation
 
 **Found by** a model testing users. An admin was added while a server was cut off, and then removed a user. The command named no node, and that server still admitted the user.
 

@@ -1,4 +1,4 @@
-# The abort of an HTTP prune said that it could no longer begin, and the prune deleted backups
+# connectors-5: The abort of an HTTP prune said that it could no longer begin, and the prune deleted backups
 
 - **Found by** a model testing the clients. One that tested stops had the same lead for `restore --id`, by reading.
 - **How it showed.** `POST /v1/jobs/prune-1/abort` answered `not_found`, and the prune with that id deleted 2 of 3 backups. `/v1/outcomes/prune-1` knew nothing.

@@ -1,4 +1,4 @@
-# An HTTP export ignored a null `prefix`, so the manual's undo reverted every tag
+# connectors-6: An HTTP export ignored a null `prefix`, so the manual's undo reverted every tag
 
 **Found by** a model testing the HTTP routes with what `jq` and Python produce for a missing value. The undo's import reverted 50 of 50 right rows of another merchant. A null `keys_file`, `since_backup` or `as_of` was ignored too, and by reading a null `keep_monthly` made a prune delete the monthly backups.
 

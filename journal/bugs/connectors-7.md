@@ -1,4 +1,4 @@
-# A poll on another node recorded "rejected" for a prune that went on
+# connectors-7: A poll on another node recorded "rejected" for a prune that went on
 
 - **Found by** a model testing the clients, with one node that lacked the repository's key. It also saw a backup end as 409 `retryable` when its caller's password expired, although the job committed.
 - **How it showed.** The second node's refusal became the final answer on every node, and the prune deleted 2 of 3 backups.

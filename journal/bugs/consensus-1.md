@@ -1,4 +1,4 @@
-# One flipped bit in a MANIFEST lost acknowledged writes
+# consensus-1: One flipped bit in a MANIFEST lost acknowledged writes
 
 **Found by.** A model testing consensus and storage on real processes.
 

@@ -1,4 +1,4 @@
-# A survivor with `damaged/` deadlocked its group beside a dead voter
+# consensus-2: A survivor with `damaged/` deadlocked its group beside a dead voter
 
 **Found by.** A model testing consensus and storage on real processes.
 

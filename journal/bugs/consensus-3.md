@@ -1,4 +1,4 @@
-# One block of the lowest shard cost the whole store
+# consensus-3: One block of the lowest shard cost the whole store
 
 **Found by.** A model testing consensus and storage on real processes.
 

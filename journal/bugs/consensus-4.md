@@ -1,4 +1,4 @@
-# A damaged `CURRENT` ended the node at every start
+# consensus-4: A damaged `CURRENT` ended the node at every start
 
 **Found by.** A model testing consensus and storage on real processes.
 

@@ -1,4 +1,4 @@
-# `recover --trust-disks` deleted the only copies of acknowledged writes
+# consensus-6: `recover --trust-disks` deleted the only copies of acknowledged writes
 
 **Found by.** A model testing consensus and storage on real processes.
 

@@ -1,4 +1,4 @@
-# A lagging replica discarded the last good copy of rows
+# consensus-7: A lagging replica discarded the last good copy of rows
 
 **Found by.** A model testing consensus and storage on real processes.
 

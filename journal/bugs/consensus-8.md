@@ -1,4 +1,4 @@
-# An old disk beside a store replacement lost writes, and their only copy
+# consensus-8: An old disk beside a store replacement lost writes, and their only copy
 
 **Found by.** A model testing consensus and storage on real processes.
 

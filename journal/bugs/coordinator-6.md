@@ -1,4 +1,4 @@
-# The balancer's kept copies blocked a drain
+# coordinator-6: The balancer's kept copies blocked a drain
 
 **Found by** a model that tested the coordinator.
 

@@ -1,4 +1,4 @@
-# One failed `step-down` had 16 audit records, all `ok`
+# coordinator-7: One failed `step-down` had 16 audit records, all `ok`
 
 **Found by** a model that tested the coordinator.
 

@@ -1,4 +1,4 @@
-# A timed hold ended early after a change of leader
+# core-1: A timed hold ended early after a change of leader
 
 **Found by** a model that tested the core.
 

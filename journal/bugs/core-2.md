@@ -1,4 +1,4 @@
-# A hung sync of the state store stalled a shard while `health` exited 0
+# core-2: A hung sync of the state store stalled a shard while `health` exited 0
 
 **Found by.** A model testing disk faults. Its report was lost, so the fault was injected again.
 

@@ -1,4 +1,4 @@
-# A reshard with many copies never ended on a slow network
+# core-4: A reshard with many copies never ended on a slow network
 
 **Found by** a model that tested the core. Its report was lost, so this is the starvation that another model found for its one-line summary.
 

@@ -1,4 +1,4 @@
-# A failed sync within an ingestion left a store that never opened
+# core-5: A failed sync within an ingestion left a store that never opened
 
 **Found by** a model that tested the core with failing syncs, first in a recorded run under load.
 

@@ -1,4 +1,4 @@
-# A missing `CURRENT` made a node delete its table files
+# damage-1: A missing `CURRENT` made a node delete its table files
 
 **Found by.** A model testing damaged stores on real processes.
 

@@ -1,4 +1,4 @@
-# `node add --hosts-file` exited 0 and added nothing on a host whose server was removed
+# field-10: `node add --hosts-file` exited 0 and added nothing on a host whose server was removed
 
 **Found by** a model following the manual.
 

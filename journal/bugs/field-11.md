@@ -1,4 +1,4 @@
-# A keys file of 800,000 UUID keys was refused
+# field-11: A keys file of 800,000 UUID keys was refused
 
 **Found by** a model following the manual, which allows a million keys. An unstated limit of 32 MiB left 32 bytes for each.
 

@@ -1,4 +1,4 @@
-# `export --output /dev/stdout >> FILE` replaced FILE
+# field-13: `export --output /dev/stdout >> FILE` replaced FILE
 
 **Found by** a model using exports as a feed. The command exited 0, and the file's earlier rows were gone.
 

@@ -1,4 +1,4 @@
-# `backup schedule` exited 0 when it was repeated, although no backup could succeed
+# field-14: `backup schedule` exited 0 when it was repeated, although no backup could succeed
 
 **Found by** a model following the exit codes. The servers lacked the key. The first call exited 75 and asked for a repetition, which exited 0.
 

@@ -1,4 +1,4 @@
-# A daily schedule took no new backup for 18 hours after it had found damage
+# field-16: A daily schedule took no new backup for 18 hours after it had found damage
 
 - **Found by** a model that corrupted the only full backup of a daily schedule.
 - **Cause.** `needs_full_backup` changed the kind of the next backup, but not its time.

@@ -1,4 +1,4 @@
-# The manual's line for the first admin locked its caller out
+# field-7: The manual's line for the first admin locked its caller out
 
 **Found by** a model following the manual. `user add ... | jq -r .password > credentials/user.password` exited 2, and so did every later command. With `user rotate` the line destroyed the only admin's password.
 

@@ -1,4 +1,4 @@
-# `credentials reload` accepted a node certificate that every peer refuses
+# field-8: `credentials reload` accepted a node certificate that every peer refuses
 
 **Found by** a model following the manual with a company's CA, which issued `O=Example, CN=shardfence-node`. The reload exited 0, open connections stayed, and a restarted node never rejoined.
 

@@ -1,4 +1,4 @@
-# After a corrected clock error, `--as-of` selected a backup that was hours too old
+# field-9: After a corrected clock error, `--as-of` selected a backup that was hours too old
 
 - **Found by** a model that followed the manual's undo, after a coordinator had once started 8 hours ahead.
 - **How it showed.** `export --as-of` skipped the right backup, and the undo deleted 100 right rows.

@@ -1,4 +1,4 @@
-# With a new leader every 3 s, a hot chunk was never split
+# jobs-12: With a new leader every 3 s, a hot chunk was never split
 
 **Found by** a model testing jobs under leader changes. No split came in 150 s and 51 terms, and one came 15 s after the last change.
 

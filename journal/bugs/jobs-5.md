@@ -1,4 +1,4 @@
-# A schedule pruned the last intact backup after its merge had found damage
+# jobs-5: A schedule pruned the last intact backup after its merge had found damage
 
 - **Found by** a model testing jobs, which corrupted one byte of a verified layer.
 - **How it showed.** The merge failed, `verify --new` skipped the layer and succeeded, and the prune deleted the only backup without that layer. The prune could also begin before the merge failed.

@@ -1,4 +1,4 @@
-# A retired shard kept its majority in one zone, which then blocked stops and backups
+# kernel-4: A retired shard kept its majority in one zone, which then blocked stops and backups
 
 **Found by** a model testing the core. After an outage of zone a, the repairs had put two replicas of each shard into zone c. Only the active shards moved back. When zone c failed, `stop` and `backup` exited 75, although `status` and `health --strict` had named no problem.
 

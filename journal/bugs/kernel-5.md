@@ -1,4 +1,4 @@
-# Leader changes multiplied a drain's `--rate`
+# kernel-5: Leader changes multiplied a drain's `--rate`
 
 **Found by** a model testing the core. With a new leader every 3 s, a drain of rows of 900 kB at 100 KiB/s ran at 8.7 times its rate.
 

@@ -1,4 +1,4 @@
-# A stalled catch-up kept its slot, and blocked the moves of healthy shards
+# kernel-6: A stalled catch-up kept its slot, and blocked the moves of healthy shards
 
 **Found by** a model testing the core. A reshard's recipient lost its quorum during the catch-up. With one slot, a drain between healthy shards still waited after 60 s.
 

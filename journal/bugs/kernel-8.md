@@ -1,4 +1,4 @@
-# A restart of 6 s committed a paused removal, under a hold and in maintenance
+# kernel-8: A restart of 6 s committed a paused removal, under a hold and in maintenance
 
 **Found by** a model testing the core. After `stop`, `node remove s4`, `job pause` and `node maintenance s4`, a restart of s4 rebuilt all its replicas elsewhere and committed the job. `abort` was too late.
 

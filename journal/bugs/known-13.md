@@ -1,4 +1,4 @@
-# An unconfirmed backup counted as intact
+# known-13: An unconfirmed backup counted as intact
 
 - **Found by** a model that tested the known issues: two replicas died after the cut, and the third had stale blocks.
 - **How it showed.** `backup` and `verify` exited 0 for 10,035 of 12,000 rows.

@@ -1,4 +1,4 @@
-# A smaller merge displaced the result of `merge --all`
+# known-19: A smaller merge displaced the result of `merge --all`
 
 - **Found by** a model reading the records of 0.7.0.
 - **Cause.** Two merges of one backup wrote the same record, and the last one stayed.

@@ -1,4 +1,4 @@
-# A server that had rejoined its peers still served a removed user
+# known-21: A server that had rejoined its peers still served a removed user
 
 **Found by** a model reading the project's own records, which called it a trade-off with availability. A server was cut off during `user remove`, the coordinators went down, and the partition ended.
 30 s later the server still admitted the user, for rows and for `POST /v1/recover`, although every other server knew of the removal.

@@ -1,4 +1,4 @@
-# After `recover --coordinators`, a backup to a missing mount exited 0
+# known-5: After `recover --coordinators`, a backup to a missing mount exited 0
 
 - **Found by** a model that tested the known issues.
 - **Cause.** Only the coordinators' state listed the [repositories in use](vanished-repository.md), so the backup created one on the local disk.

@@ -1,4 +1,4 @@
-# A step of the clocks expired the backups of `--keep-within`
+# known-6: A step of the clocks expired the backups of `--keep-within`
 
 - **Found by** a model reading `Retention`. It was not shown on processes.
 - **Cause.** Ages were differences from the newest backup's date. One backup under a clock that was ahead by more than the duration left only one earlier backup, and then stayed until the clocks reached its date.

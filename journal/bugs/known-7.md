@@ -1,4 +1,4 @@
-# A prune trusted old verifications of the older backups that it kept
+# known-7: A prune trusted old verifications of the older backups that it kept
 
 - **Found by** a model reading the records of 0.7.0.
 - **Cause.** Any verified backup to keep justified every deletion. So the intact predecessor of a corrupt daily backup was deleted.

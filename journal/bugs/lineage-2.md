@@ -1,4 +1,4 @@
-# Concurrent ranges of large rows collapsed
+# lineage-2: Concurrent ranges of large rows collapsed
 
 **Found by** a model attacking the fix of [connectors-4](connectors-4.md), with which it was new. 100 clients listed 40 keys with values of 1 MB. 793 of 813 requests timed out, where 0.7.0 answered all, and `GET`s of another tag failed.
 

@@ -1,4 +1,4 @@
-# Deep pipelines on a small heap lost all write throughput
+# merged-1: Deep pipelines on a small heap lost all write throughput
 
 **Found by** a model testing all fixes together. It became much worse with the last part of the fix of [known-2](known-2.md), which refuses output as a proof while a connection has no memory to read on.
 

@@ -1,4 +1,4 @@
-# The start of a snapshot window never finished under leader changes
+# merged-2: The start of a snapshot window never finished under leader changes
 
 **Found by** a model running new seeds (73,000,187), and then on processes. It was new with the fix of [recovery-9](recovery-9.md). A marked coordinator still sent heartbeats but received nothing, and the leader changed every 3 s. The start answered 503 for 30 s.
 

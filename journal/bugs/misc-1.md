@@ -1,4 +1,4 @@
-# A job was accepted for servers that share a disk without room for their sum
+# misc-1: A job was accepted for servers that share a disk without room for their sum
 
 **Found by** a model that tested disk space.
 

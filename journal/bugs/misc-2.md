@@ -1,4 +1,4 @@
-# A throttled drain of small chunks left an open file for each
+# misc-2: A throttled drain of small chunks left an open file for each
 
 **Found by** a model that tested the documented limits. Draining 1,500 chunks of 50 kB under `--server-rate` made 867 table files and 991 descriptors. The question was whether 4,500 chunks can exhaust them.
 

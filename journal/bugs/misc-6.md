@@ -1,4 +1,4 @@
-# Concurrent reshards exceeded the limit of placement rules
+# misc-6: Concurrent reshards exceeded the limit of placement rules
 
 **Found by** a model that tested the documented limits.
 

@@ -1,4 +1,4 @@
-# Writes that changed no row blocked all writes to a copy's chunks
+# moves-1: Writes that changed no row blocked all writes to a copy's chunks
 
 **Found by** a model that tested moves, without any fault.
 

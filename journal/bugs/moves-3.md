@@ -1,4 +1,4 @@
-# A copy never caught up when rows were written in two steps
+# moves-3: A copy never caught up when rows were written in two steps
 
 **Found by** a model that tested moves, without any fault.
 

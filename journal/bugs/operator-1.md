@@ -1,4 +1,4 @@
-# `salvage` ignored the chunk map
+# operator-1: `salvage` ignored the chunk map
 
 **Found by** a model that tested the operator's tools.
 

@@ -1,4 +1,4 @@
-# Chunks moved between the runs of `salvage`
+# operator-2: Chunks moved between the runs of `salvage`
 
 **Found by** a model that followed the manual while the balancer ran.
 

@@ -1,4 +1,4 @@
-# No server replaced its stores once a founding server had left
+# operator-3: No server replaced its stores once a founding server had left
 
 **Found by.** A model testing the operator's procedures.
 

@@ -1,4 +1,4 @@
-# The manual's salvage procedure brought deleted rows back
+# operator-7: The manual's salvage procedure brought deleted rows back
 
 **Found by** a model that audited the manual, and shown on real processes by another.
 

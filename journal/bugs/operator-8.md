@@ -1,4 +1,4 @@
-# `salvage` exited 0 with the rows of a lagging replica
+# operator-8: `salvage` exited 0 with the rows of a lagging replica
 
 **Found by** a model that audited the code, and shown on real processes by another.
 

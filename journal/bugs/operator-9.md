@@ -1,4 +1,4 @@
-# `recover --trust-disks` reported groups that could not resume
+# operator-9: `recover --trust-disks` reported groups that could not resume
 
 **Found by.** A model testing the operator's procedures.
 

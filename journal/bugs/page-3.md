@@ -1,4 +1,4 @@
-# A restarted coordinator called healthy servers down
+# page-3: A restarted coordinator called healthy servers down
 
 **Found by** a model that tested the web page.
 

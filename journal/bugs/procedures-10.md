@@ -1,4 +1,4 @@
-# A schedule whose repository was full never pruned
+# procedures-10: A schedule whose repository was full never pruned
 
 - **Found by** a model testing the operator's tools, with a repository on a small tmpfs.
 - **How it showed.** `backup schedule --keep 1` exited 0. No backup succeeded, and three that exceeded the retention stayed.

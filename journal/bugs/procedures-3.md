@@ -1,4 +1,4 @@
-# `--as-of` selected a backup of a discarded history, and the undo destroyed correct rows
+# procedures-3: `--as-of` selected a backup of a discarded history, and the undo destroyed correct rows
 
 - **Found by** a model testing the operator's tools, with an accident between a restore and the restored cluster's first backup.
 - **How it showed.** `export --as-of TIME --since-backup 3` took backup 2, which the restore of backup 1 had discarded. Its import deleted 100 correct rows and corrupted 100.

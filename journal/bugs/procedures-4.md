@@ -1,4 +1,4 @@
-# A restore that was repeated after exit code 75 selected a newer backup, and exited 3
+# procedures-4: A restore that was repeated after exit code 75 selected a newer backup, and exited 3
 
 - **Found by** a model testing the operator's tools, whose source cluster took a backup between the two runs.
 - **How it showed.** "The restore of another backup is unfinished", with the cluster still fenced.

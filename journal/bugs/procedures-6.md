@@ -1,4 +1,4 @@
-# A restore that was resumed after `recover --coordinators` left its backup pinned
+# procedures-6: A restore that was resumed after `recover --coordinators` left its backup pinned
 
 - **Found by** a model testing the operator's tools.
 - **How it showed.** The restore exited 0, and every later prune kept its backup "for an unfinished restore".

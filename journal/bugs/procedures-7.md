@@ -1,4 +1,4 @@
-# `upgrade status` denied a rollback while the only upgraded node was down
+# procedures-7: `upgrade status` denied a rollback while the only upgraded node was down
 
 **Found by** a model running the first rolling upgrade from the real 0.7.0. The status was `finalized` without a rollback, although nothing was finalized and the old release then started. With no upgraded node at all, `upgrade finalize` exited 0.
 

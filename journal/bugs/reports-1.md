@@ -1,4 +1,4 @@
-# No server replaced its stores after a replacement or removal
+# reports-1: No server replaced its stores after a replacement or removal
 
 **Found by.** A second model, testing on real processes.
 

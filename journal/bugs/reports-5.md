@@ -1,4 +1,4 @@
-# A missing MANIFEST ended the node at every start
+# reports-5: A missing MANIFEST ended the node at every start
 
 **Found by.** A second model, testing on real processes.
 

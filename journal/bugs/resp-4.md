@@ -1,4 +1,4 @@
-# `AdminClient` conflicted with its own hedged attempt, and lost the rotated password
+# resp-4: `AdminClient` conflicted with its own hedged attempt, and lost the rotated password
 
 **Found by** a model testing the Java clients. A `rotate_user` without a hash whose first response took over 40 ms returned `id_conflict`, although it had taken effect. With a grace of 0 the user was locked out.
 

@@ -1,4 +1,4 @@
-# A removed user's queued writes went on for 3 s
+# resp-5: A removed user's queued writes went on for 3 s
 
 **Found by** a model testing RESP. A `writer` had pipelined large reads and many writes, and had not read the replies. After its removal up to 983 more writes applied.
 

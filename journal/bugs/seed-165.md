@@ -1,4 +1,4 @@
-# A stop's cleanup never ends beside a change of two members
+# seed-165: A stop's cleanup never ends beside a change of two members
 
 **Found by** the simulator: 9 of the first 3,000 seeds, among them 165, and one fresh seed in CI. It came from [the wait for replica moves](../decisions/members-under-a-hold.md).
 

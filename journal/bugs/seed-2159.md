@@ -1,4 +1,4 @@
-# A damaged store waits for a former voter
+# seed-2159: A damaged store waits for a former voter
 
 **Found by** the simulator, in seed 2159.
 

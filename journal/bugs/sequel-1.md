@@ -1,4 +1,4 @@
-# After an interrupted discard, `restore` loaded the discarded backup
+# sequel-1: After an interrupted discard, `restore` loaded the discarded backup
 
 **Found by** a model attacking the fix of [procedures-4](procedures-4.md), with which it was new. `restore --discard` exited 75, and a plain `restore` then exited 0 with the older backup that the operator had given up.
 

@@ -1,4 +1,4 @@
-# A replayed `node add --hosts-file` listed a removed server as a member again
+# sequel-2: A replayed `node add --hosts-file` listed a removed server as a member again
 
 - **Found by** a model testing the fix of [field-10](field-10.md).
 - **How it showed.** The replay wrote the removed server into the cluster file without its `leaving` mark. An addition with a new `--id` then added nothing.

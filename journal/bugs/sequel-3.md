@@ -1,4 +1,4 @@
-# The id of a restore named its job only while that was running
+# sequel-3: The id of a restore named its job only while that was running
 
 - **Found by** a model testing the fix of [connectors-5](connectors-5.md).
 - **How it showed.** A poll of `jobs ID` ended with `not_found` in place of the job's final state, and so did a second `abort ID`.

@@ -1,4 +1,4 @@
-# After a restore into the same, emptied cluster, the undo with `--as-of` destroyed correct rows
+# sequel-4: After a restore into the same, emptied cluster, the undo with `--as-of` destroyed correct rows
 
 - **Found by** a model testing the fix of [procedures-3](procedures-3.md).
 - **How it showed.** `export --as-of TIME --since-backup 3` took backup 2, which a restore of backup 1 had discarded. Its import deleted 100 correct rows and corrupted 100.

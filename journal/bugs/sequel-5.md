@@ -1,4 +1,4 @@
-# Neither `backup prune` nor the schedule could prune a completely full repository
+# sequel-5: Neither `backup prune` nor the schedule could prune a completely full repository
 
 - **Found by** a model testing the fix of [procedures-10](procedures-10.md), on a tmpfs without a free block.
 - **How it showed.** `backup schedule --keep 1` and `backup prune --keep 1` exited 1 with "No space left on device".

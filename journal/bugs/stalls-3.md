@@ -1,4 +1,4 @@
-# Under a low server rate a copy restarted every 10 s
+# stalls-3: Under a low server rate a copy restarted every 10 s
 
 **Found by** a model that audited the code, and shown on real processes by another.
 

@@ -1,4 +1,4 @@
-# A job never ended while two shards' leaders could not reach each other
+# stalls-4: A job never ended while two shards' leaders could not reach each other
 
 **Found by** a model that audited the code, and shown on real processes by another.
 

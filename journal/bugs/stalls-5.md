@@ -1,4 +1,4 @@
-# A reshard with many changed keys never ended while its donor's leader changed
+# stalls-5: A reshard with many changed keys never ended while its donor's leader changed
 
 **Found by** a model that tested moves.
 

@@ -1,4 +1,4 @@
-# A throttled reshard never committed while the leader changed every 3 s
+# stops-1: A throttled reshard never committed while the leader changed every 3 s
 
 **Found by** a model testing stops. A reshard of 500 kB at 256 KiB/s, beside inserts of 512 KiB/s, had a backlog of 28 MiB after 150 s. Without leader changes it committed in 31 to 69 s.
 

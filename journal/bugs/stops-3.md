@@ -1,4 +1,4 @@
-# A prune deleted backups after its abort, or in another cluster's repository
+# stops-3: A prune deleted backups after its abort, or in another cluster's repository
 
 - **Found by** a model testing stops, with servers that lacked the mount, and by one that operated a cluster by the manual, with a drill cluster's file.
 - **How it showed.** The job failed, its abort was OK, and the command then deleted two backups in its own process. With the drill's file it deleted 15 of production's.

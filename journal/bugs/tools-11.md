@@ -1,4 +1,4 @@
-# A dead server could not be replaced at its address
+# tools-11: A dead server could not be replaced at its address
 
 **Found by** a model that tested the operator's tools. Its report was lost; another model reproduced it on real processes.
 

@@ -1,4 +1,4 @@
-# A cluster that was created again from its file had too few replicas
+# tools-3: A cluster that was created again from its file had too few replicas
 
 **Found by** a model that tested the operator's tools. Its report was lost, so the cause below is the one that reading found for its one-line summary.
 

@@ -1,4 +1,4 @@
-# `salvage` exited 0 with the rows of a diverged replica
+# volumes-1: `salvage` exited 0 with the rows of a diverged replica
 
 **Found by.** A model testing restores of volumes on real processes.
 

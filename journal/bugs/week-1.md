@@ -1,4 +1,4 @@
-# Added servers that had not started deferred a real repair for an hour
+# week-1: Added servers that had not started deferred a real repair for an hour
 
 **Found by** two models, one growing a cluster as the manual says (also reported as field-12). Three added servers counted as a mass outage, which fired a critical alert. An old server that died within a minute of them was not repaired.
 

@@ -46,3 +46,14 @@ The added tests run on virtual time or on files, with no threads or sockets, so 
 | `RoutingWithoutQuorumTest` | The scan's assertion moved into a method, and job ids are numbered. As strict as before. |
 | `BackupsByTimeTest` | Only additions. |
 | `TrustedDonorTest.donorServesNoStaleRowOnceTheCoordinatorsReportTheirRollback` | Justified: its former setup no longer opens the gate. Its assertions are unchanged. |
+
+## Tests that lost lines
+
+Another model, which had written none of them, read the 13 tests that the fixes after 8b5df027 had shortened. Eight are as strict or stricter.
+
+| Test | Verdict |
+|---|---|
+| `ContradictingShardsTest` | Weaker. Its export expected exit code 75 and no cause, instead of 3 with "two shards claim". |
+| `RespHalfCloseTest` | It repeated an attempt until its own client had half-closed within 25 ms, which left [known-45](../bugs/known-45.md) untested. |
+| `VolumeMarkerTest` | It asserts that a retired credential returns, which [known-22](../bugs/known-22.md) proves unavoidable. |
+| `CloseDetectorTest`, `DeleteRecordConfirmationTest` | Each lost one assertion, and changed a setup or wait, with its fix. Justified. |
