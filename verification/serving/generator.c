@@ -293,7 +293,8 @@ static void *run_worker(void *argument) {
                 due_ns += 1e9 * thread_count * phase.depth / phase.rate;
             }
         }
-        bool is_polling = phase.rate && !is_stopped;
+        /* The phase can stop after the loop's test, and with no request outstanding no reply will come. */
+        bool is_polling = phase.rate && (!is_stopped || busy_count == 0);
         int event_count = epoll_wait(worker->epoll_descriptor, events, CONNECTION_COUNT, is_polling ? 0 : REPLY_TIMEOUT_MS);
         if (event_count == 0 && !is_polling) exit_with_error("waiting for a reply");
         for (int index = 0; index < event_count; index++) {
