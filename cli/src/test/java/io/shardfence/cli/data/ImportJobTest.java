@@ -131,11 +131,6 @@ class ImportJobTest {
     }
 
     private String writeFile(String name, Map<String, String> rows) throws IOException {
-        return Files.write(
-                        directory.resolve(name),
-                        rows.entrySet().stream()
-                                .map(row -> "{\"key\":\"" + row.getKey() + "\",\"value\":\"" + row.getValue() + "\"}")
-                                .toList())
-                .toString();
+        return TestRows.writeRowFile(directory.resolve(name), rows);
     }
 }

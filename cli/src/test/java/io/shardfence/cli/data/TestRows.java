@@ -68,6 +68,16 @@ final class TestRows {
         return rows;
     }
 
+    /** Returns {@code path}. The rows must need no escapes. */
+    static String writeRowFile(Path path, Map<String, String> rows) throws IOException {
+        return Files.write(
+                        path,
+                        rows.entrySet().stream()
+                                .map(row -> "{\"key\":\"" + row.getKey() + "\",\"value\":\"" + row.getValue() + "\"}")
+                                .toList())
+                .toString();
+    }
+
     static Map<String, String> readRowFile(Path path) throws IOException {
         return Files.readAllLines(path).stream()
                 .map(line -> Json.parseObject(line.getBytes(UTF_8)))

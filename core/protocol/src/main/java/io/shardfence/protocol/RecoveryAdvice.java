@@ -14,6 +14,8 @@ import java.util.stream.Collectors;
 /** Tells an operator why a replica waits for its peers, and what ends the wait. */
 public record RecoveryAdvice(IntFunction<String> nodeNames, IntPredicate isKnownToRun) {
     public static final String COORDINATORS_COMMAND = "`recover --coordinators`";
+    /** A warning of the status contains it while some range has lost rows and refuses requests. */
+    public static final String ACCEPT_LOSS_COMMAND = "shardfence repair accept-loss --range ";
 
     private static final String TRUST_COMMAND = "`shardfence recover --trust-disks`";
     private static final String BOOTSTRAP_REMEDY =

@@ -48,6 +48,10 @@ import org.jspecify.annotations.Nullable;
  * thread. Every callback runs exactly once, on that thread, and never within the call that registered it.
  */
 public final class ClusterClient implements Endpoint {
+    /** The NO_MATCH of an importer's write whose shard has reported that the key lies in a range that has lost rows. */
+    public static final DataResult NO_MATCH_IN_INCOMPLETE_RANGE =
+            new DataResult(DataResult.Status.NO_MATCH, ByteString.EMPTY, "the key lies in a range that has lost rows");
+
     private final Environment env;
     private final PeerHealth health;
     private final AdminRequests admin;

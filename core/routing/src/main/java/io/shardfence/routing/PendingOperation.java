@@ -192,6 +192,8 @@ final class PendingOperation {
             resultValue = ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES)
                     .putLong(result.getWatchTime())
                     .array());
+        } else if (isImport && !isMatch) {
+            return ClusterClient.NO_MATCH_IN_INCOMPLETE_RANGE;
         }
         return new DataResult(isMatch ? DataResult.Status.OK : DataResult.Status.NO_MATCH, resultValue, "");
     }

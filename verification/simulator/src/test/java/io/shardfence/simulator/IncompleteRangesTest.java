@@ -7,7 +7,6 @@ import io.shardfence.client.DataResult;
 import io.shardfence.client.DataResult.Status;
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeDisk;
-import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.PositionSet;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.Steps;
@@ -185,28 +184,17 @@ class IncompleteRangesTest {
                 .isEqualTo(OutcomeStatus.OUTCOME_STATUS_OK);
     }
 
-    /** The job's rule keeps the balancer from moving the range on. */
+    /** {@code RowImporter} compares the rows of such writes, and {@code LostRangeCommandsTest} runs the command. */
     @Test
-    void newerRowWinsAlthoughTheOlderSourceIsImportedFirst() {
-        ByteString savedValue = servers.get(0).getDisk().getSavedRows().values().stream()
-                .flatMap(List::stream)
-                .filter(row -> row.getKey().equals(lostKey))
-                .findFirst()
-                .orElseThrow()
-                .getValue();
-        ByteString backupValue = ByteString.copyFromUtf8("older");
+    void importerLearnsWhichSkippedRowsLieInTheLostRange() {
         client.markAsImporter();
+        execute(OperationKind.OPERATION_KIND_SET_IF_ABSENT, lostKey, ByteString.copyFromUtf8("older"));
+        execute(OperationKind.OPERATION_KIND_SET, findKey(false), VALUE);
 
-        for (ByteString value : List.of(backupValue, savedValue)) {
-            assertThat(execute(OperationKind.OPERATION_KIND_SET_IF_ABSENT, lostKey, value)
-                            .isFailure())
-                    .isFalse();
-        }
-
-        DataResult result = readKey(lostKey);
-        assertThat(result.status()).isEqualTo(Status.OK);
-        KnownBugs.expectFailure(
-                "known-8", () -> assertThat(result.value().toStringUtf8()).isEqualTo(savedValue.toStringUtf8()));
+        assertThat(execute(OperationKind.OPERATION_KIND_SET_IF_ABSENT, lostKey, VALUE))
+                .isEqualTo(ClusterClient.NO_MATCH_IN_INCOMPLETE_RANGE);
+        assertThat(execute(OperationKind.OPERATION_KIND_SET_IF_ABSENT, findKey(false), VALUE))
+                .isEqualTo(new DataResult(Status.NO_MATCH, ByteString.EMPTY, ""));
     }
 
     private void reshard(String id, String range, int shard) {

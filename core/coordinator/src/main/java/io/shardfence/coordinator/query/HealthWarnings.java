@@ -122,8 +122,8 @@ record HealthWarnings(LeaderContext context, List<GroupCondition> groups) {
         if (!ranges.isEmpty() && new ShardRanges(context).areLossesEnforced()) {
             return Optional.of(
                     "a `recover` or an old disk has lost rows of ranges that had moved, so requests for their missing rows"
-                            + " fail, and so do backups. Import them from saved-rows/ or from a backup, and then run:"
-                            + " shardfence repair accept-loss --range " + String.join(" ", ranges));
+                            + " fail, and so do backups. Import them from saved-rows/ or from a backup, and then run: "
+                            + RecoveryAdvice.ACCEPT_LOSS_COMMAND + String.join(" ", ranges));
         }
         return ranges.isEmpty()
                 ? Optional.empty()

@@ -1,5 +1,8 @@
 package io.shardfence.backup.job;
 
+import io.shardfence.api.backup.Failures;
+import io.shardfence.protocol.wire.StatusReply;
+import io.shardfence.protocol.RecoveryAdvice;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.backup.ChangeCounter;
 import io.shardfence.api.backup.EntryCheck;
@@ -73,18 +76,29 @@ public record FileImport(
      * need no coordinator.
      */
     private boolean prepareJob(long inputBytes) throws InterruptedException {
-        List<Job> activeJobs;
+        StatusReply status;
         try {
-            activeJobs = jobs.admin().getStatus().getActiveJobsList();
+            status = jobs.admin().getStatus();
         } catch (AdminException e) {
             reportFallback(e);
             return false;
         }
-        awaitImports(activeJobs);
+        awaitImports(status.getActiveJobsList());
+        if (needsComparison(status)) {
+            notices.accept("the rows are sent as ordinary writes, because a range has lost rows");
+            return false;
+        }
         return jobs.admin().getShards().getShardsList().stream()
                         .mapToLong(ShardSummary::getByteCount)
                         .sum()
                 <= inputBytes;
+    }
+
+    /** Only {@link RowImporter} compares the skipped rows of a range that has lost rows. A job merely counts them. */
+    private boolean needsComparison(StatusReply status) {
+        return !overwrite
+                && status.getWarningsList().stream()
+                        .anyMatch(warning -> warning.contains(RecoveryAdvice.ACCEPT_LOSS_COMMAND));
     }
 
     /** The job of a killed command still commits the rows that the servers have read, which would replace those of this import. */
@@ -136,6 +150,11 @@ public record FileImport(
                 JobResult loaded = jobs.serveJob(job, client, sortedFiles);
                 // Without `overwrite`, a row that repeats a key of the input is skipped too.
                 long skippedCount = overwrite ? 0 : sorted.rowCount() - loaded.getRowCount() + loaded.getKeptRowCount();
+                // A shard without a leader may have reported its loss only during the job.
+                if (skippedCount > 0 && needsComparison(jobs.admin().getStatus())) {
+                    throw Failures.createRetryable("the import has skipped " + skippedCount
+                            + " rows, and a range has lost rows; repeat it, which compares them with the existing ones");
+                }
                 return Optional.of(new Result(sorted.rowCount(), sorted.byteCount(), skippedCount, 0));
             }
         } catch (UnexpectedDeleteException e) {

@@ -1,5 +1,6 @@
 package io.shardfence.api.backup;
 
+import io.shardfence.routing.ClusterClient;
 import com.google.protobuf.ByteString;
 import io.shardfence.api.backup.SnapshotReader.RowConsumer;
 import io.shardfence.api.data.ShardfenceClient;
@@ -15,21 +16,32 @@ public final class RowImporter {
     /** Charged for each row, which bounds the pending rows however small they are. */
     private static final int ROW_OVERHEAD_BYTES = 1 << 10;
 
+    /** A skipped row of a range that has lost rows, whose value differs from that of the existing row. */
+    private static final DataResult CONFLICT =
+            new DataResult(DataResult.Status.NO_MATCH, ByteString.EMPTY, "the existing row has another value");
+
     private final RetryingSender operations;
     private final OperationKind kind;
     private final Object2ObjectLinkedOpenHashMap<ByteString, PendingWrite> pendingWrites =
             new Object2ObjectLinkedOpenHashMap<>();
     private int pendingBytes;
     private long skippedCount;
+    private long conflictCount;
+    private ByteString firstConflictKey = ByteString.EMPTY;
 
-    private record PendingWrite(int byteCount, CompletableFuture<DataResult> result) {}
+    private record PendingWrite(ByteString key, int byteCount, CompletableFuture<DataResult> result) {}
 
     private RowImporter(RetryingSender.OperationSender sender, boolean overwrite) {
         operations = RetryingSender.createForLiveCluster(sender, System::nanoTime);
         kind = overwrite ? OperationKind.OPERATION_KIND_SET : OperationKind.OPERATION_KIND_SET_IF_ABSENT;
     }
 
-    /** Returns how many rows were skipped because their keys exist, which is 0 with {@code overwrite}. Only then are deletes applied. */
+    /**
+     * Returns how many rows were skipped because their keys exist, which is 0 with {@code overwrite}. Only then are deletes applied.
+     *
+     * <p>In a range that has lost rows, an existing row may be from an earlier import of an older source. Nothing shows which value is the
+     * newer one, so if they differ, this throws {@code rejected} after it has written all missing rows. See journal/bugs/known-8.md.
+     */
     public static long importRows(ShardfenceClient client, RowSource source, boolean overwrite)
             throws IOException, InterruptedException {
         client.markAsImporter();
@@ -44,7 +56,18 @@ public final class RowImporter {
         while (!importer.pendingWrites.isEmpty()) {
             importer.awaitOldestWrite();
         }
+        importer.requireNoConflict();
         return importer.skippedCount;
+    }
+
+    private void requireNoConflict() {
+        if (conflictCount > 0) {
+            throw Failures.createRejected("every missing row was imported, but in ranges that have lost rows, "
+                    + conflictCount + " of the input's rows differ from existing ones, which were kept; the first key is '"
+                    + firstConflictKey.toStringUtf8()
+                    + "'. If the existing rows are newer, the import is complete. If they are from an older source, repeat it"
+                    + " with --overwrite, which also replaces users' writes since the loss");
+        }
     }
 
     private ChangeConsumer addDeletes(RowConsumer rows) {
@@ -67,15 +90,41 @@ public final class RowImporter {
         }
         int byteCount = ROW_OVERHEAD_BYTES + key.size() + value.size();
         pendingBytes += byteCount;
-        pendingWrites.put(key, new PendingWrite(byteCount, operations.sendOperation(operation, key, value)));
+        CompletableFuture<DataResult> result = operations.sendOperation(operation, key, value);
+        pendingWrites.put(
+                key,
+                new PendingWrite(
+                        key,
+                        byteCount,
+                        operation == OperationKind.OPERATION_KIND_SET_IF_ABSENT
+                                ? result.thenCompose(written -> compareSkippedRow(written, key, value))
+                                : result));
+    }
+
+    /** Returns {@code written}, {@link #CONFLICT}, or the failure of the read. */
+    private CompletableFuture<DataResult> compareSkippedRow(DataResult written, ByteString key, ByteString value) {
+        if (!written.equals(ClusterClient.NO_MATCH_IN_INCOMPLETE_RANGE)) {
+            return CompletableFuture.completedFuture(written);
+        }
+        return operations
+                .sendOperation(OperationKind.OPERATION_KIND_GET, key, ByteString.EMPTY)
+                .thenApply(existing -> {
+                    if (existing.status() == DataResult.Status.OK && !existing.value().equals(value)) {
+                        return CONFLICT;
+                    }
+                    return existing.isFailure() ? existing : written;
+                });
     }
 
     private void awaitOldestWrite() throws InterruptedException {
         PendingWrite write = pendingWrites.removeFirst();
         pendingBytes -= write.byteCount();
-        if (Failures.awaitDefiniteResult(write.result()).status() == DataResult.Status.NO_MATCH
-                && kind == OperationKind.OPERATION_KIND_SET_IF_ABSENT) {
+        DataResult result = Failures.awaitDefiniteResult(write.result());
+        if (result.status() == DataResult.Status.NO_MATCH && kind == OperationKind.OPERATION_KIND_SET_IF_ABSENT) {
             skippedCount++;
+        }
+        if (result.equals(CONFLICT) && conflictCount++ == 0) {
+            firstConflictKey = write.key();
         }
     }
 }
