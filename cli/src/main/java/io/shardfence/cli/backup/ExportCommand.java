@@ -1,5 +1,9 @@
 package io.shardfence.cli.backup;
 
+import io.shardfence.protocol.wire.StatusReply;
+import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.api.backup.Failures;
+import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.backup.ChangeCounter;
 import io.shardfence.api.backup.ClusterExport;
@@ -105,6 +109,20 @@ public final class ExportCommand extends ClusterCommand {
             ClusterExport export =
                     new ClusterExport(client, getClusterFile().shards().size(), getTimeout());
             return writeRows(writer -> silentShards = export.readRows(selection, writer), null);
+        } catch (AdminException e) {
+            throw e.getOutcome().getStatus() == OutcomeStatus.OUTCOME_STATUS_RETRYABLE ? explainRollback(admin, e) : e;
+        }
+    }
+
+    /** Coordinators that have lost entries suspend each shard whose chunks have moved on, so no repetition helps before their recovery. */
+    private static AdminException explainRollback(AdminClient admin, AdminException failure) {
+        try {
+            StatusReply status = admin.getStatus();
+            return status.getRolledBack()
+                    ? Failures.createRejected(failure.getOutcome().getReason() + "; " + status.getIdleReason())
+                    : failure;
+        } catch (AdminException e) {
+            return failure;
         }
     }
 

@@ -2,6 +2,8 @@ package io.shardfence.cli.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.Stream;
+import io.shardfence.cli.fixture.CliResult;
 import io.shardfence.api.local.LocalClusterOptions;
 import io.shardfence.cli.fixture.TestCluster;
 import java.io.IOException;
@@ -55,7 +57,14 @@ class ContradictingShardsTest {
         });
         Path output = outputDirectory.resolve("rows.jsonl");
 
-        cluster.runJson(75, "export", "--output", output.toString(), "--timeout=5s");
+        // The export exits 75 only if the coordinator, too, does not answer within the timeout.
+        CliResult export = Stream.iterate(5, timeoutSeconds -> 2 * timeoutSeconds)
+                .limit(4)
+                .map(timeoutSeconds -> cluster.runCli("export", "--output=" + output, "--timeout=" + timeoutSeconds + "s"))
+                .filter(result -> result.exitCode() != 75)
+                .findFirst()
+                .orElseThrow();
+        assertThat(export.expectExitCode(3).err()).contains("the coordinators have lost entries", "recover --coordinators");
         assertThat(outputDirectory).isEmptyDirectory();
         assertThat(cluster.runJson(3, "salvage", "--shard=1", "--output", output.toString())
                         .toString())
