@@ -78,6 +78,14 @@ class RepositoryOptions {
             return time != null || findBackupId().isPresent();
         }
 
+        /** Returns whether these options may have selected {@code deletedId} while the repository had it. */
+        boolean maySelectDeletedBackup(Repository repository, String deletedId) throws IOException {
+            return time == null
+                    ? findBackupId().map(deletedId::equals).orElse(true)
+                    : BackupsByTime.maySelectDeletedBackup(
+                            new Catalog(repository), deletedId, Times.parseTime("--as-of", time));
+        }
+
         /** Without {@code --backup}, it refuses a backup that may lack rows. Without {@code --as-of} too, it refuses several histories. */
         BackupManifest readManifestForRestore(Repository repository, Consumer<String> notices) throws IOException {
             Catalog catalog = new Catalog(repository);

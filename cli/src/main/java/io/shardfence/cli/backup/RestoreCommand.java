@@ -1,5 +1,6 @@
 package io.shardfence.cli.backup;
 
+import io.shardfence.protocol.wire.RestoreRecord;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.backup.BackupSet;
 import io.shardfence.api.backup.Restore;
@@ -151,6 +152,13 @@ public final class RestoreCommand extends ChangeCommand {
     private int restoreRepository(AdminClient admin) throws IOException, InterruptedException {
         try (Repository repository = Repository.open(repositoryOptions.createAllowedAccess(getClusterFile()));
                 ShardfenceClient client = ShardfenceClient.connect(getClusterFile(), getTimeout())) {
+            Optional<String> deletedId = findDeletedBackupOfId(admin, repository);
+            if (deletedId.isPresent()) {
+                Map<String, Object> tree = BackupReports.createOkTree();
+                tree.put("repository", repository.getAccess().getLocation());
+                tree.put("backup", deletedId.get());
+                return reportResult(Restore.Result.REPLAYED, tree, verb -> verb + " backup " + deletedId.get());
+            }
             BackupManifest manifest = selectBackup(admin, client, repository);
             RepositoryRestore source =
                     new RepositoryRestore(createJobs(admin), repository, manifest, unpinned, this::printNotice);
@@ -166,6 +174,21 @@ public final class RestoreCommand extends ChangeCommand {
                     verb -> verb + " " + BackupReports.formatBackup(manifest) + ": "
                             + BackupReports.formatCounts(source.getCounter()));
         }
+    }
+
+    /** Returns the backup that the command's id has restored, if a prune has deleted it since. The job's commit ends its pin. */
+    private Optional<String> findDeletedBackupOfId(AdminClient admin, Repository repository) throws IOException {
+        RestoreRecord latest =
+                RepositoryRestore.findRestoreOfDeletedBackup(admin, repository).orElse(null);
+        if (latest == null || !repositoryOptions.maySelectDeletedBackup(repository, latest.getBackup())) {
+            return Optional.empty();
+        }
+        printNotice("the cluster's restore of backup " + latest.getBackup()
+                + " has committed, and the repository no longer has that backup");
+        String id = findId();
+        return id != null && Restore.hasRestored(admin, id, latest)
+                ? Optional.of(latest.getBackup())
+                : Optional.empty();
     }
 
     private BackupManifest selectBackup(AdminClient admin, ShardfenceClient client, Repository repository)

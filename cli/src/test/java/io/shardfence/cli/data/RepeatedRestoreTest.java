@@ -2,6 +2,13 @@ package io.shardfence.cli.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardfence.api.backup.Restore;
+import io.shardfence.backup.repository.Catalog;
+import io.shardfence.backup.job.RepositoryRestore;
+import io.shardfence.api.backup.RestoreSource;
+import io.shardfence.api.data.ShardfenceClient;
+import io.shardfence.backup.job.RepositoryAccesses;
+import io.shardfence.backup.repository.Repository;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.shardfence.api.local.LocalClusterOptions;
 import io.shardfence.cli.fixture.TestCluster;
@@ -68,6 +75,42 @@ class RepeatedRestoreTest {
 
         assertThat(target.runJson(3, "restore", getRepositoryOption()).toString())
                 .contains("not empty");
+    }
+
+    @Test
+    void repetitionWithTheIdReportsTheCommitAfterThePruneOfItsBackup() {
+        assertThat(runRestore("--id=drill")).isEqualTo("resumed");
+        JsonNode prune = source.runJson(0, "backup", "prune", "--keep=1", getRepositoryOption());
+        assertThat(prune.get("deleted").toString()).contains(backupId);
+
+        assertThat(runRestore("--id=drill")).isEqualTo("replayed");
+        target.runJson(0, "restore", getRepositoryOption(), "--id=drill", "--backup=" + backupId);
+        String keptId = prune.get("kept").get(0).asText();
+        target.runJson(3, "restore", getRepositoryOption(), "--id=drill", "--backup=" + keptId);
+        target.runJson(3, "restore", getRepositoryOption(), "--id=drill", "--as-of=2100-01-01T00:00:00Z");
+        target.runJson(3, "restore", getRepositoryOption(), "--id=drill", "--as-of=2000-01-01T00:00:00Z");
+        assertThat(target.runCli("restore", getRepositoryOption(), "--id=other")
+                        .expectExitCode(3)
+                        .err())
+                .contains("restore of backup " + backupId + " has committed");
+    }
+
+    @Test
+    void repetitionSucceedsIfTheEarlierRunCommitsAfterTheLookupOfTheId() throws Exception {
+        try (Repository repository = Repository.open(RepositoryAccesses.createAccess(directory.toString(), null));
+                ShardfenceClient client = TestRows.connectClient(target)) {
+            RestoreSource backup = new RepositoryRestore(
+                    RestoreSources.createJobs(target),
+                    repository,
+                    new Catalog(repository).readManifest(backupId),
+                    false,
+                    notice -> {});
+            RestoreSource overtaken = RestoreSources.runBeforeMethod(backup, "pinBackup", () -> runRestore("--id=drill"));
+
+            assertThat(Restore.restoreBackup(target.getAdmin(), client, overtaken, "drill"))
+                    .isEqualTo(Restore.Result.REPLAYED);
+        }
+        assertThat(TestRows.readRows(target)).isEqualTo(ROWS);
     }
 
     @Test

@@ -44,11 +44,15 @@ final class RestoreSources {
 
     /** Returns {@code source} with {@code step} before its load, when the cluster is fenced and has no row yet. */
     static RestoreSource runBeforeLoad(RestoreSource source, Step step) {
+        return runBeforeMethod(source, "loadRows", step);
+    }
+
+    static RestoreSource runBeforeMethod(RestoreSource source, String methodName, Step step) {
         return (RestoreSource) Proxy.newProxyInstance(
                 RestoreSource.class.getClassLoader(),
                 new Class<?>[] {RestoreSource.class},
                 (proxy, method, arguments) -> {
-                    if (method.getName().equals("loadRows")) {
+                    if (method.getName().equals(methodName)) {
                         step.run();
                     }
                     try {

@@ -89,6 +89,20 @@ public final class RepositoryRestore implements RestoreSource {
         return isRepeated ? Optional.of(latest.getBackup()) : Optional.empty();
     }
 
+    /** Returns the cluster's latest restore if it has finished, and {@code repository} no longer has the backup that it read there. */
+    public static Optional<RestoreRecord> findRestoreOfDeletedBackup(AdminClient admin, Repository repository)
+            throws IOException {
+        RestoreRecord latest = admin.getBriefStatus().getRestore();
+        boolean isDeleted = latest.getState() == RestoreState.RESTORE_STATE_FINISHED
+                && latest.getSource().equals(Restore.truncateSource(formatLocation(repository, latest.getBackup())))
+                && !new Catalog(repository).listBackupIds().contains(latest.getBackup());
+        return isDeleted ? Optional.of(latest) : Optional.empty();
+    }
+
+    private static String formatLocation(Repository repository, String backupId) {
+        return repository.getAccess().getLocation() + " (backup " + backupId + ")";
+    }
+
     /** As {@link Restore#restoreBackup}. The backup stays pinned unless the cluster is known not to need it any longer. */
     public Restore.Result restoreBackup(ShardfenceClient client, String id) throws IOException, InterruptedException {
         try {
@@ -121,7 +135,7 @@ public final class RepositoryRestore implements RestoreSource {
 
     @Override
     public String getLocation() {
-        return repository.getAccess().getLocation() + " (backup " + manifest.getBackupId() + ")";
+        return formatLocation(repository, manifest.getBackupId());
     }
 
     @Override

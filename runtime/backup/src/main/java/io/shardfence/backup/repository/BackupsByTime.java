@@ -48,6 +48,14 @@ public final class BackupsByTime {
                 "no backup was taken at or before " + time + "; `shardfence backup list` shows their times");
     }
 
+    /** Returns whether {@code time} may have selected the backup {@code deletedId}, of whose cut only the id's time is left. */
+    public static boolean maySelectDeletedBackup(Catalog catalog, String deletedId, Instant time) throws IOException {
+        return !Catalog.getBeginTime(deletedId).isAfter(time)
+                && catalog.listBackupIds().stream()
+                        .filter(id -> id.compareTo(deletedId) > 0)
+                        .allMatch(id -> Catalog.getBeginTime(id).isAfter(time));
+    }
+
     /**
      * Throws {@code rejected} if the backup that a time has selected is of another history or restore than {@code baseId}. Their difference would
      * then have rows that the cluster of {@code baseId} never had.

@@ -99,7 +99,13 @@ public final class Restore {
             tableByteCount = backup.prepareLoad();
         }
         backup.pinBackup(restoreId, resumesBackup);
-        Failures.requireOk(beginRestore(latest.getVersion(), stage));
+        Outcome begin = beginRestore(latest.getVersion(), stage);
+        // The job of an earlier run goes on without its command, and may have committed since the lookup of the id.
+        if (begin.getStatus() == OutcomeStatus.OUTCOME_STATUS_REJECTED && isIdRecorded(admin, id)) {
+            Failures.requireOk(finishRestore(latest.getVersion()));
+            return Result.REPLAYED;
+        }
+        Failures.requireOk(begin);
         long token = getNextToken(latest.getVersion());
         if (stage == RestoreStage.RESTORE_STAGE_CHECKING) {
             requireEmptyCluster(client, token);
@@ -181,9 +187,26 @@ public final class Restore {
         }
     }
 
+    /** Returns whether {@code id} is that of a successful restore of the backup of {@code latest}, which need not exist any longer. */
+    public static boolean hasRestored(AdminClient admin, String id, RestoreRecord latest) {
+        if (!isIdRecorded(admin, id)) {
+            return false;
+        }
+        Outcome replay = finishRestore(admin, id, latest.getBackup(), latest.getVersion());
+        if (replay.getStatus() == OutcomeStatus.OUTCOME_STATUS_ID_CONFLICT) {
+            return false;
+        }
+        Failures.requireOk(replay);
+        return true;
+    }
+
     private Outcome finishRestore(long version) {
+        return finishRestore(admin, id, backup.getDigest(), version);
+    }
+
+    private static Outcome finishRestore(AdminClient admin, String id, String digest, long version) {
         Command.Builder finish = Command.newBuilder().setId(id);
-        finish.getFinishRestoreBuilder().setVersion(version).setBackup(backup.getDigest());
+        finish.getFinishRestoreBuilder().setVersion(version).setBackup(digest);
         return admin.executeCommand(finish.build()).getOutcome();
     }
 
