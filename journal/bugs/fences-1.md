@@ -14,12 +14,15 @@ The client also turns a start by name into a rejection (exit 3) if it has releas
 **What is left.**
 
 - A leader that has restarted since the stop, or has received it late, knows only a lower bound. It can then leave a hold that is only seconds older than the start. The start then exits 3, unless it has released an older hold of the same name; the output lists what remains.
-- `outcome ID` shows such a start as OK, with no released hold.
+- The audit log and the HTTP API have the logged outcome of such a start: OK, with no released hold.
 
 **Second fix.** The age in cluster time still counted, so a new leader whose clock was ahead made a hold seem older, and a delayed start could release a later stop. The leader now reports only monotonic lower bounds.
 Alone, that would refuse every start that waits through a restart of all coordinators. So the leader logs the age of a hold at 10 s, and whenever it has doubled: 14 entries for a day. 0.7.0 applies those entries alike.
 Subtracting the tolerated skew of 10 s was rejected, because a step of all clocks exceeds it.
 
-**Tests.** `SnapshotSafetyTest.ageOfAHoldSurvivesTheLossOfALeaderWhoseClockIsAhead`, `newLeaderWhoseClockIsAheadMakesNoHoldSeemOlder`, `halfOfTheAgeOfAHoldSurvivesARestartOfAllCoordinators`, `AdminClientTest.startThatReleasesNothingIsRejectedIfAHoldOfItsNameRemains`.
+**Third fix.** `outcome ID` showed such a start as OK. `AdminClient.getOutcome` now judges it as the start does. The outcome lacks the name of the hold, so the client reads the audit log, but only for an outcome that has released no hold and lists remaining ones.
+A rejection by the coordinators would have changed the replies of the HTTP API, whose callers name the holds themselves.
+
+**Tests.** `AdminClientTest.outcomeOfAStartThatReleasedNothingIsThatOfItsRepetition`, `SnapshotSafetyTest.ageOfAHoldSurvivesTheLossOfALeaderWhoseClockIsAhead`, `newLeaderWhoseClockIsAheadMakesNoHoldSeemOlder`, `halfOfTheAgeOfAHoldSurvivesARestartOfAllCoordinators`, `AdminClientTest.startThatReleasesNothingIsRejectedIfAHoldOfItsNameRemains`.
 
 **Cost.** One reading of the clock for each append at a follower, and a pass over the holds for each action of the coordinators.

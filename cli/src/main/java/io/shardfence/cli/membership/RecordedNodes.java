@@ -2,8 +2,6 @@ package io.shardfence.cli.membership;
 
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.admin.AdminException;
-import io.shardfence.protocol.wire.AuditRecord;
-import io.shardfence.protocol.wire.AuditReply;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import org.jspecify.annotations.Nullable;
@@ -17,18 +15,10 @@ final class RecordedNodes {
         if (!isRecorded(admin, commandId)) {
             return null;
         }
-        String cursor = "";
-        do {
-            AuditReply page = admin.getAudit(cursor);
-            for (AuditRecord record : page.getCommandsList()) {
-                var change = record.getCommand().getChangeNode();
-                if (record.getCommand().getId().equals(commandId)) {
-                    return change.hasNode() ? change.getNode() : null;
-                }
-            }
-            cursor = page.getNext();
-        } while (!cursor.isEmpty());
-        return null;
+        return admin.findCommand(commandId)
+                .filter(command -> command.getChangeNode().hasNode())
+                .map(command -> command.getChangeNode().getNode())
+                .orElse(null);
     }
 
     private static boolean isRecorded(AdminClient admin, String commandId) {

@@ -1,5 +1,7 @@
 package io.shardfence.api.admin;
 
+import io.shardfence.protocol.wire.AuditRecord;
+import java.util.Optional;
 import com.google.protobuf.Message;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.NodeEntry;
@@ -396,7 +398,30 @@ public final class AdminClient implements AutoCloseable {
     /** Returns the reply that a retry of the command {@code id} would get now. */
     public CommandReply getOutcome(String id) {
         OutcomeQuery.Builder query = OutcomeQuery.newBuilder().setId(id);
-        return runQuery(AdminRequest.newBuilder().setOutcome(query)).getCommand();
+        CommandReply reply = runQuery(AdminRequest.newBuilder().setOutcome(query)).getCommand();
+        if (reply.getOutcome().getReleasedCount() > 0 || reply.getOutcome().getRemainingHoldsCount() == 0) {
+            return reply;
+        }
+        // A retry of a start would be judged by the name of its hold, which only the audit log has.
+        return findCommand(id)
+                .filter(Command::hasStart)
+                .map(start -> ObservedHolds.rejectIfNoneReleased(reply, start.getStart().getHold()))
+                .orElse(reply);
+    }
+
+    /** Returns the command that is recorded under {@code id}. It reads the audit log up to that record. */
+    public Optional<Command> findCommand(String id) {
+        String cursor = "";
+        do {
+            AuditReply page = getAudit(cursor);
+            for (AuditRecord record : page.getCommandsList()) {
+                if (record.getCommand().getId().equals(id)) {
+                    return Optional.of(record.getCommand());
+                }
+            }
+            cursor = page.getNext();
+        } while (!cursor.isEmpty());
+        return Optional.empty();
     }
 
     /** Returns one page. {@code cursor} is empty, or the {@code next} of the previous page. */

@@ -278,6 +278,21 @@ class AdminClientTest {
         assertThat(reply.getOutcome().getStatus()).isEqualTo(expectedStatus);
     }
 
+    @ParameterizedTest
+    @CsvSource({"nightly, OUTCOME_STATUS_REJECTED", "other, OUTCOME_STATUS_OK"})
+    void outcomeOfAStartThatReleasedNothingIsThatOfItsRepetition(String name, OutcomeStatus expectedStatus)
+            throws IOException {
+        startCoordinator(
+                0,
+                request -> new Reply(
+                        200,
+                        request.path().equals("/v1/audit")
+                                ? "{\"commands\":[{\"command\":{\"id\":\"a\",\"start\":{\"hold\":\"" + name + "\"}}}]}"
+                                : "{\"replayed\":true,\"outcome\":{\"status\":\"ok\",\"remaining_holds\":[{\"name\":\"nightly\"}]}}"));
+
+        assertThat(admin.getOutcome("a").getOutcome().getStatus()).isEqualTo(expectedStatus);
+    }
+
     @Test
     void stepDownIsNeitherHedgedNorRetried() throws IOException {
         for (int index = 0; index < 3; index++) {
