@@ -37,8 +37,7 @@ Figures are of 0.7.0 or its development builds, unless they name another version
 | Volumes | Seen once under overload: reads were `UNAVAILABLE` [just after](decisions/check-0.7-volumes.md#unexplained) `restore --volumes` had exited 0. A sole coordinator that is restored with a cluster file which names a later one waits for that one. |
 | Coordinators | A shard without a leader blocks `recover --coordinators` until `recover --lost-nodes`. Empty coordinators lose settings, outcomes and the audit log. |
 | Coordinators | If half of the witness shards are lost for good, no stop is OK. |
-| Commands | A live `export` of a range that has lost rows exits 75, although no repetition helps. |
-| Holds | `outcome` shows a start that its client [rejected](bugs/fences-1.md) for a younger hold as OK. A start that will be refused can log a problem of a snapshot window. |
+| Holds | A start that will be refused can log a problem of a snapshot window. |
 | Upgrades | `scripts/test-upgrade` [missed three of four](decisions/check-0.8-upgrade.md) planted missing gates, and CI does not run it. |
 | Backup | The first backup of a recreated cluster, or after a loss of all coordinators below cluster version 9, cannot notice a mount that is missing on every machine. |
 | Scale | A search of the balancer, a measurement of the disks and the last step of `status` [visit all shards](decisions/leader-at-scale.md): 5 to 40 ms with 10,000, and up to 110 in cold code. Creating such a cluster takes one turn of 0.3 s. A router has a connection to every server. |
@@ -66,11 +65,9 @@ Figures are of 0.7.0 or its development builds, unless they name another version
 | Placement | Retired shards keep their empty replicas. Shards on the same servers still exchange chunks. |
 | Placement | By reading, a full server with 16 or more shards that rules pin can keep other full servers from shedding chunks. In one run on an overloaded machine, no move committed for 60 s until the load ended. |
 | Backup | Each task that collects an increment's parts decodes all base layers, which is [quadratic in the shards](bugs/extreme-1.md). One increment after a split took 100 s for 4,000 shards, where the full backup took 28. |
-| Loads | If the command of a restore was closed, and its backup has since been pruned, repeating it [exits 3](decisions/check-0.8-slow-jobs.md) although the job has committed. |
 | Page | Only the latest 100 to 200 ended jobs are listed. Under `--max-concurrent-moves 1`, ["Waiting for" is empty](bugs/page-6.md). |
 | Backup | Two live clusters with one cluster id can [share a repository](bugs/small-faults.md). |
 | Code | Three relays, two hedging clients and two histories of leaderships [remain separate](decisions/package-layers.md#what-was-not-unified). `RaftGroup` has about 730 lines. |
-| Commands | `GET /v1/node` of an empty coordinator mentions `--bootstrap` although the servers have a history. `init` does not warn that unequal zones give one server all shards. `recover --trust-disks`, `credentials reload` and a failed schedule repeat a message for each node or replica. |
 | Manual | It has about 35,000 words, against an aim of 30,000. |
 
 ## Missed targets

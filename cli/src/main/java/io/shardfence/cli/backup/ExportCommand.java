@@ -1,12 +1,10 @@
 package io.shardfence.cli.backup;
 
-import io.shardfence.protocol.wire.StatusReply;
-import io.shardfence.protocol.wire.OutcomeStatus;
-import io.shardfence.api.backup.Failures;
-import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.admin.AdminClient;
+import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.backup.ChangeCounter;
 import io.shardfence.api.backup.ClusterExport;
+import io.shardfence.api.backup.Failures;
 import io.shardfence.api.backup.RowSelection;
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.backup.repository.BackupExport;
@@ -18,6 +16,8 @@ import io.shardfence.cli.support.ClusterCommand;
 import io.shardfence.cli.support.ExitCodes;
 import io.shardfence.cli.support.Text;
 import io.shardfence.protocol.wire.BackupManifest;
+import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.StatusReply;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;

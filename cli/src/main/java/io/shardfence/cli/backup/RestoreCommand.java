@@ -1,6 +1,5 @@
 package io.shardfence.cli.backup;
 
-import io.shardfence.protocol.wire.RestoreRecord;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.backup.BackupSet;
 import io.shardfence.api.backup.Restore;
@@ -18,6 +17,7 @@ import io.shardfence.cli.support.ExitCodes;
 import io.shardfence.cli.support.OutcomeText;
 import io.shardfence.protocol.wire.BackupManifest;
 import io.shardfence.protocol.wire.CommandReply;
+import io.shardfence.protocol.wire.RestoreRecord;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;

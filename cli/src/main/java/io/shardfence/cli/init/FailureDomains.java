@@ -19,8 +19,28 @@ final class FailureDomains {
         List<String> risks = describeRisks(file, "host", NodeEntry::host);
         if (file.nodes().stream().map(NodeEntry::zone).distinct().count() > 1) {
             risks.addAll(describeRisks(file, "zone", NodeEntry::zone));
+            risks.addAll(describeUnequalZones(file));
         }
         return risks;
+    }
+
+    /** A shard's replicas lie in different zones, so the only server of a zone can get every shard, however many servers the others have. */
+    private static List<String> describeUnequalZones(ClusterFile file) {
+        List<NodeEntry> servers = file.getNodes(NodeEntry.Role.SERVER);
+        Map<String, Long> serverCountsByZone =
+                servers.stream().collect(Collectors.groupingBy(NodeEntry::zone, Collectors.counting()));
+        if (servers.size() == serverCountsByZone.size()) {
+            return List.of();
+        }
+        return servers.stream()
+                .filter(server -> serverCountsByZone.get(server.zone()) == 1
+                        && file.shards().size() > 1
+                        && file.shards().stream()
+                                .allMatch(shard -> shard.replicas().contains(server.name())))
+                .map(
+                        server -> server.name() + " is the only server of zone " + server.zone()
+                                + ", so it has a replica of every shard, and limits the cluster's capacity; give the zones equal numbers of servers")
+                .toList();
     }
 
     private static List<String> describeRisks(ClusterFile file, String kind, Function<NodeEntry, String> getDomain) {

@@ -73,7 +73,7 @@ public final class StatusCommand extends ClusterCommand {
         printResult(
                 ErrorReply.newBuilder()
                         .setOutcome(outcome)
-                        .addAllWaitingGroups(RecoveryAdvice.replaceBootstrapAdvice(groups, outcome))
+                        .addAllWaitingGroups(RecoveryAdvice.replaceBootstrapAdvice(groups, outcome.getReason()))
                         .build(),
                 () -> OutcomeText.describeOutcome(outcome)
                         + (listsGroups ? "\n" + WaitingGroups.describeGroups(groups) : "")

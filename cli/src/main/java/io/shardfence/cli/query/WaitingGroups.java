@@ -60,9 +60,12 @@ public final class WaitingGroups {
 
     public static String describeGroups(List<WaitingGroup> groups) {
         StringJoiner text = new StringJoiner("\n").add("Waiting for recovery:");
+        String previousRemedy = null;
         for (WaitingGroup group : groups.subList(0, Math.min(MAX_LISTED_GROUPS, groups.size()))) {
-            text.add(Text.escapeUnprintable(
-                    "  group '" + group.getGroup() + "' on " + group.getNode() + ": " + group.getRemedy()));
+            String remedy = group.getRemedy().equals(previousRemedy) ? "as above" : group.getRemedy();
+            previousRemedy = group.getRemedy();
+            text.add(
+                    Text.escapeUnprintable("  group '" + group.getGroup() + "' on " + group.getNode() + ": " + remedy));
             group.getEvidenceList().forEach(line -> text.add("    " + Text.escapeUnprintable(line)));
         }
         if (groups.size() > MAX_LISTED_GROUPS) {

@@ -9,6 +9,7 @@ import io.shardfence.cli.support.ExitCodes;
 import io.shardfence.cli.support.Table;
 import io.shardfence.cli.support.Text;
 import io.shardfence.config.NodeEntry;
+import io.shardfence.protocol.NodeMessages;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.Users;
 import io.shardfence.protocol.wire.Outcome;
@@ -18,7 +19,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Parameters;
@@ -48,10 +48,10 @@ public final class CredentialsCommand extends CommandGroup {
                     results.stream().filter(result -> result.reply() == null).toList();
             if (!failures.isEmpty()) {
                 String reason = (results.size() - failures.size()) + " of " + results.size() + " nodes have reloaded. "
-                        + failures.stream()
+                        + NodeMessages.joinMessages(failures.stream()
                                 .map(failure -> failure.node() + ": "
                                         + failure.outcome().getReason())
-                                .collect(Collectors.joining("; "));
+                                .toList());
                 boolean isRefused = failures.stream()
                         .anyMatch(failure -> failure.outcome().getStatus() != OutcomeStatus.OUTCOME_STATUS_RETRYABLE);
                 throw new AdminException(

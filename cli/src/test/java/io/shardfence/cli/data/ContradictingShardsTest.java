@@ -2,15 +2,15 @@ package io.shardfence.cli.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.Stream;
-import io.shardfence.cli.fixture.CliResult;
 import io.shardfence.api.local.LocalClusterOptions;
+import io.shardfence.cli.fixture.CliResult;
 import io.shardfence.cli.fixture.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -60,11 +60,13 @@ class ContradictingShardsTest {
         // The export exits 75 only if the coordinator, too, does not answer within the timeout.
         CliResult export = Stream.iterate(5, timeoutSeconds -> 2 * timeoutSeconds)
                 .limit(4)
-                .map(timeoutSeconds -> cluster.runCli("export", "--output=" + output, "--timeout=" + timeoutSeconds + "s"))
+                .map(timeoutSeconds ->
+                        cluster.runCli("export", "--output=" + output, "--timeout=" + timeoutSeconds + "s"))
                 .filter(result -> result.exitCode() != 75)
                 .findFirst()
                 .orElseThrow();
-        assertThat(export.expectExitCode(3).err()).contains("the coordinators have lost entries", "recover --coordinators");
+        assertThat(export.expectExitCode(3).err())
+                .contains("the coordinators have lost entries", "recover --coordinators");
         assertThat(outputDirectory).isEmptyDirectory();
         assertThat(cluster.runJson(3, "salvage", "--shard=1", "--output", output.toString())
                         .toString())

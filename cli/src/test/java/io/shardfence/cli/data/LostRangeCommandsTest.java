@@ -25,7 +25,11 @@ class LostRangeCommandsTest {
             1,
             1,
             null,
-            layout -> layout.setShardCount(2).setReplicaCount(1).setChunkCount(4).setInitialWeights(List.of(1.0, 0.0)).setStopped(true)));
+            layout -> layout.setShardCount(2)
+                    .setReplicaCount(1)
+                    .setChunkCount(4)
+                    .setInitialWeights(List.of(1.0, 0.0))
+                    .setStopped(true)));
 
     @TempDir
     Path directory;
@@ -45,8 +49,10 @@ class LostRangeCommandsTest {
         PathUtils.deleteDirectory(disk);
         PathUtils.copyDirectory(oldDisk, disk);
         CLUSTER.getLocalCluster().startNode("server-1");
-        TestCluster.waitUntil("the status names the lost range", () -> CLUSTER.getAdmin().getStatus().getWarningsList().stream()
-                .anyMatch(warning -> warning.contains("repair accept-loss")));
+        TestCluster.waitUntil(
+                "the status names the lost range",
+                () -> CLUSTER.getAdmin().getStatus().getWarningsList().stream()
+                        .anyMatch(warning -> warning.contains("repair accept-loss")));
     }
 
     @Test
@@ -55,7 +61,8 @@ class LostRangeCommandsTest {
         String newer = TestRows.writeRowFile(
                 directory.resolve("newer"), Map.of("changed", "newer", "equal", "1", "added", "2"));
         CLUSTER.runJson(0, "import", older);
-        assertThat(CLUSTER.runJson(0, "import", older).get("skipped_count").asInt()).isEqualTo(2);
+        assertThat(CLUSTER.runJson(0, "import", older).get("skipped_count").asInt())
+                .isEqualTo(2);
 
         assertThat(CLUSTER.runJson(3, "import", newer).toString())
                 .contains("1 of the input's rows differ", "'changed'", "--overwrite");

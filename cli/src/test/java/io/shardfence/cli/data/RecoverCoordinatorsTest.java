@@ -46,6 +46,10 @@ class RecoverCoordinatorsTest {
         }
         COORDINATORS.forEach(cluster.getLocalCluster()::startNode);
         waitForAdvice();
+        TestCluster.waitUntil("the node's own advice names the command", () -> {
+            String node = cluster.sendGet("coordinator-1", "/v1/node").body();
+            return node.contains("recover --coordinators") && !node.contains("--bootstrap");
+        });
 
         NodeEntry server = cluster.getFirstServer();
         try (Socket socket = new Socket(server.host(), server.respPort())) {

@@ -2,15 +2,15 @@ package io.shardfence.cli.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.shardfence.api.backup.Restore;
-import io.shardfence.backup.repository.Catalog;
-import io.shardfence.backup.job.RepositoryRestore;
 import io.shardfence.api.backup.RestoreSource;
 import io.shardfence.api.data.ShardfenceClient;
-import io.shardfence.backup.job.RepositoryAccesses;
-import io.shardfence.backup.repository.Repository;
-import com.fasterxml.jackson.databind.JsonNode;
 import io.shardfence.api.local.LocalClusterOptions;
+import io.shardfence.backup.job.RepositoryAccesses;
+import io.shardfence.backup.job.RepositoryRestore;
+import io.shardfence.backup.repository.Catalog;
+import io.shardfence.backup.repository.Repository;
 import io.shardfence.cli.fixture.TestCluster;
 import io.shardfence.fakes.Commands;
 import io.shardfence.protocol.wire.Command;
@@ -105,7 +105,8 @@ class RepeatedRestoreTest {
                     new Catalog(repository).readManifest(backupId),
                     false,
                     notice -> {});
-            RestoreSource overtaken = RestoreSources.runBeforeMethod(backup, "pinBackup", () -> runRestore("--id=drill"));
+            RestoreSource overtaken =
+                    RestoreSources.runBeforeMethod(backup, "pinBackup", () -> runRestore("--id=drill"));
 
             assertThat(Restore.restoreBackup(target.getAdmin(), client, overtaken, "drill"))
                     .isEqualTo(Restore.Result.REPLAYED);

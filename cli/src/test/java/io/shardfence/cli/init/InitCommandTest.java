@@ -116,6 +116,15 @@ class InitCommandTest {
     }
 
     @Test
+    void serverThatUnequalZonesGiveEveryShardIsNamed() {
+        assertThat(Cli.runCommand("init", "--hosts=a@x,b@x,c@y,d@y,e@z", "--dir=" + directory)
+                        .expectExitCode(0)
+                        .err())
+                .containsOnlyOnce("a replica of every shard")
+                .contains("server-5 is the only server of zone z");
+    }
+
+    @Test
     void tokenFileMayComeFromAWindowsEditorButHoldsOneLine() throws IOException {
         Credentials credentials = runInit("--hosts", "a,b,c").getCredentials();
         Files.writeString(credentials.getFile(Credentials.OPERATOR_TOKEN), "\uFEFFabcdefghijklmnop\r\n");

@@ -1,7 +1,6 @@
 package io.shardfence.protocol;
 
 import io.shardfence.protocol.wire.DiskEvidence;
-import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.WaitingGroup;
 import io.shardfence.protocol.wire.WaitingReplica;
 import java.util.ArrayList;
@@ -30,14 +29,14 @@ public record RecoveryAdvice(IntFunction<String> nodeNames, IntPredicate isKnown
         return "`shardfence recover --lost-nodes " + String.join(",", names) + " --dry-run`";
     }
 
-    /** An empty replica does not know that the servers have a history, but the refusal {@code outcome} may say so. */
-    public static List<WaitingGroup> replaceBootstrapAdvice(List<WaitingGroup> groups, Outcome outcome) {
-        if (!outcome.getReason().contains(COORDINATORS_COMMAND)) {
+    /** An empty replica does not know that the servers have a history, but its coordinator's {@code reason} for waiting may say so. */
+    public static List<WaitingGroup> replaceBootstrapAdvice(List<WaitingGroup> groups, String reason) {
+        if (!reason.contains(COORDINATORS_COMMAND)) {
             return groups;
         }
         return groups.stream()
                 .map(group -> group.getRemedy().startsWith(BOOTSTRAP_REMEDY)
-                        ? group.toBuilder().setRemedy(outcome.getReason()).build()
+                        ? group.toBuilder().setRemedy(reason).build()
                         : group)
                 .toList();
     }

@@ -25,14 +25,14 @@ class BootstrapAdviceTest {
                 .build();
         WaitingGroup shard = WaitingGroup.newBuilder().setRemedy("start node-4").build();
 
-        assertThat(RecoveryAdvice.replaceBootstrapAdvice(List.of(emptyCoordinator, shard), outcome))
+        assertThat(RecoveryAdvice.replaceBootstrapAdvice(List.of(emptyCoordinator, shard), outcome.getReason()))
                 .extracting(WaitingGroup::getRemedy)
                 .containsExactly(outcome.getReason(), "start node-4");
     }
 
     @Test
     void newClusterKeepsTheAdviceToBootstrap() {
-        assertThat(RecoveryAdvice.replaceBootstrapAdvice(List.of(emptyCoordinator), Outcome.getDefaultInstance()))
+        assertThat(RecoveryAdvice.replaceBootstrapAdvice(List.of(emptyCoordinator), ""))
                 .singleElement()
                 .matches(group -> group.getRemedy().contains("--bootstrap"));
     }

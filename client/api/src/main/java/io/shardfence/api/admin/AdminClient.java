@@ -1,7 +1,5 @@
 package io.shardfence.api.admin;
 
-import io.shardfence.protocol.wire.AuditRecord;
-import java.util.Optional;
 import com.google.protobuf.Message;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.NodeEntry;
@@ -14,6 +12,7 @@ import io.shardfence.protocol.wire.AbortCommand;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.AuditQuery;
+import io.shardfence.protocol.wire.AuditRecord;
 import io.shardfence.protocol.wire.AuditReply;
 import io.shardfence.protocol.wire.CanRestartDomainQuery;
 import io.shardfence.protocol.wire.CanRestartQuery;
@@ -72,6 +71,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
@@ -398,14 +398,16 @@ public final class AdminClient implements AutoCloseable {
     /** Returns the reply that a retry of the command {@code id} would get now. */
     public CommandReply getOutcome(String id) {
         OutcomeQuery.Builder query = OutcomeQuery.newBuilder().setId(id);
-        CommandReply reply = runQuery(AdminRequest.newBuilder().setOutcome(query)).getCommand();
+        CommandReply reply =
+                runQuery(AdminRequest.newBuilder().setOutcome(query)).getCommand();
         if (reply.getOutcome().getReleasedCount() > 0 || reply.getOutcome().getRemainingHoldsCount() == 0) {
             return reply;
         }
         // A retry of a start would be judged by the name of its hold, which only the audit log has.
         return findCommand(id)
                 .filter(Command::hasStart)
-                .map(start -> ObservedHolds.rejectIfNoneReleased(reply, start.getStart().getHold()))
+                .map(start -> ObservedHolds.rejectIfNoneReleased(
+                        reply, start.getStart().getHold()))
                 .orElse(reply);
     }
 

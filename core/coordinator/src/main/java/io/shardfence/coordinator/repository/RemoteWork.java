@@ -3,6 +3,7 @@ package io.shardfence.coordinator.repository;
 import io.shardfence.coordinator.context.DriverRecords;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.context.PendingCuts;
+import io.shardfence.protocol.NodeMessages;
 import io.shardfence.protocol.wire.DriverRecord;
 import io.shardfence.protocol.wire.JobCall;
 import io.shardfence.protocol.wire.JobReply;
@@ -18,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -379,11 +379,11 @@ final class RemoteWork {
     }
 
     private String describeFailures() {
-        return failuresByServer.entrySet().stream()
+        return NodeMessages.joinMessages(failuresByServer.entrySet().stream()
                 .sorted(Comparator.comparing(entry -> servers.indexOf(entry.getKey())))
                 .map(entry -> scope.getContext().liveness().getNodeName(entry.getKey()) + ": "
                         + describeFailure(entry.getValue()))
-                .collect(Collectors.joining("; "));
+                .toList());
     }
 
     private static String describeFailure(JobReply failure) {

@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.repository;
 
+import io.shardfence.protocol.NodeMessages;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.wire.JobReply;
 import io.shardfence.protocol.wire.NodeInfo;
@@ -15,7 +16,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 
 /** Asks every live server what it sees at a repository's location. The servers that upload may all share the command's mistake. */
 final class ServerProbes {
@@ -149,9 +149,9 @@ final class ServerProbes {
     }
 
     private String joinReasons(Predicate<Failure> filter) {
-        return failuresByServer.values().stream()
+        return NodeMessages.joinMessages(failuresByServer.values().stream()
                 .filter(filter)
                 .map(Failure::reason)
-                .collect(Collectors.joining("; "));
+                .toList());
     }
 }

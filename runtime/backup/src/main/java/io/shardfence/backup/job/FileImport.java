@@ -1,11 +1,9 @@
 package io.shardfence.backup.job;
 
-import io.shardfence.api.backup.Failures;
-import io.shardfence.protocol.wire.StatusReply;
-import io.shardfence.protocol.RecoveryAdvice;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.backup.ChangeCounter;
 import io.shardfence.api.backup.EntryCheck;
+import io.shardfence.api.backup.Failures;
 import io.shardfence.api.backup.RowFile;
 import io.shardfence.api.backup.RowImporter;
 import io.shardfence.api.backup.RowSource;
@@ -18,6 +16,7 @@ import io.shardfence.backup.repository.BlobReader;
 import io.shardfence.backup.repository.TemporaryBackup;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.protocol.ChunkSpace;
+import io.shardfence.protocol.RecoveryAdvice;
 import io.shardfence.protocol.wire.BackupManifest;
 import io.shardfence.protocol.wire.BeginRepositoryJobCommand;
 import io.shardfence.protocol.wire.Job;
@@ -25,6 +24,7 @@ import io.shardfence.protocol.wire.JobResult;
 import io.shardfence.protocol.wire.LoadSpec;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.ShardSummary;
+import io.shardfence.protocol.wire.StatusReply;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -152,8 +152,9 @@ public record FileImport(
                 long skippedCount = overwrite ? 0 : sorted.rowCount() - loaded.getRowCount() + loaded.getKeptRowCount();
                 // A shard without a leader may have reported its loss only during the job.
                 if (skippedCount > 0 && needsComparison(jobs.admin().getStatus())) {
-                    throw Failures.createRetryable("the import has skipped " + skippedCount
-                            + " rows, and a range has lost rows; repeat it, which compares them with the existing ones");
+                    throw Failures.createRetryable(
+                            "the import has skipped " + skippedCount
+                                    + " rows, and a range has lost rows; repeat it, which compares them with the existing ones");
                 }
                 return Optional.of(new Result(sorted.rowCount(), sorted.byteCount(), skippedCount, 0));
             }

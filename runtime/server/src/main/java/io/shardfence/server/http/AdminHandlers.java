@@ -159,7 +159,8 @@ record AdminHandlers(
         if (body instanceof ErrorReply error
                 && error.getOutcome().getStatus() == OutcomeStatus.OUTCOME_STATUS_RETRYABLE) {
             return error.toBuilder()
-                    .addAllWaitingGroups(RecoveryAdvice.replaceBootstrapAdvice(waitingGroups.get(), error.getOutcome()))
+                    .addAllWaitingGroups(RecoveryAdvice.replaceBootstrapAdvice(
+                            waitingGroups.get(), error.getOutcome().getReason()))
                     .build();
         }
         return body;

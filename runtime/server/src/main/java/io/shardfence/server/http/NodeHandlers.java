@@ -2,6 +2,7 @@ package io.shardfence.server.http;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.shardfence.coordinator.CoordinatorNode;
 import io.shardfence.httpapi.HttpApi;
 import io.shardfence.httpapi.InvalidInputException;
 import io.shardfence.httpapi.ProtoBinder;
@@ -57,10 +58,14 @@ record NodeHandlers(NodeContext context, AuditOutbox outbox) {
 
     private List<WaitingGroup> describeWaitingGroups(Predicate<WaitingReplica> filter) {
         RecoveryAdvice advice = createAdvice();
-        return context.raftHost().getWaitingReplicas().stream()
+        List<WaitingGroup> groups = context.raftHost().getWaitingReplicas().stream()
                 .filter(filter)
                 .map(waiting -> advice.describeWait(context.node().id(), waiting))
                 .toList();
+        return Optional.ofNullable(context.coordinatorNode())
+                .flatMap(CoordinatorNode::explainBootstrapWait)
+                .map(reason -> RecoveryAdvice.replaceBootstrapAdvice(groups, reason))
+                .orElse(groups);
     }
 
     private Optional<String> explainUnreadiness() {

@@ -1,11 +1,11 @@
 package io.shardfence.api.backup;
 
-import io.shardfence.routing.ClusterClient;
 import com.google.protobuf.ByteString;
 import io.shardfence.api.backup.SnapshotReader.RowConsumer;
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.client.DataResult;
 import io.shardfence.protocol.wire.OperationKind;
+import io.shardfence.routing.ClusterClient;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -63,7 +63,8 @@ public final class RowImporter {
     private void requireNoConflict() {
         if (conflictCount > 0) {
             throw Failures.createRejected("every missing row was imported, but in ranges that have lost rows, "
-                    + conflictCount + " of the input's rows differ from existing ones, which were kept; the first key is '"
+                    + conflictCount
+                    + " of the input's rows differ from existing ones, which were kept; the first key is '"
                     + firstConflictKey.toStringUtf8()
                     + "'. If the existing rows are newer, the import is complete. If they are from an older source, repeat it"
                     + " with --overwrite, which also replaces users' writes since the loss");
@@ -109,7 +110,8 @@ public final class RowImporter {
         return operations
                 .sendOperation(OperationKind.OPERATION_KIND_GET, key, ByteString.EMPTY)
                 .thenApply(existing -> {
-                    if (existing.status() == DataResult.Status.OK && !existing.value().equals(value)) {
+                    if (existing.status() == DataResult.Status.OK
+                            && !existing.value().equals(value)) {
                         return CONFLICT;
                     }
                     return existing.isFailure() ? existing : written;
