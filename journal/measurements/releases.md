@@ -462,3 +462,20 @@ In those five no row was wrong, and no write failed. The runs of 0.7.0 waited 9.
 
 **Write p99 during moves rose from 46 to 51 ms to 156 to 172,** at about the same rate of moves. The longest write took 222, 223 and 225 ms, against 82 and 83. So constant a value suggests a timer or a backoff, but it was not traced.
 The other ranges that do not overlap are close, and rest on two runs of 0.7.0: a full backup is 4% slower with 9% more CPU time, and write p99 is 3 ms higher during a repair and 1.5 ms lower during a verification.
+
+## Serving at 271f1cb5, in turn with 0.6.2
+
+`scripts/measure-serving --duration 8 --warmup 3`. Each server has 8 cores. 64 RESP connections use a million uniform keys with 256-byte values, in pipelines of 16. Writes are synced, and every answer was checked and right. The stores ran alternately, with 0.7.0 at 271f1cb5.
+
+| Thousands a second | 0.6.2 | 0.7.0 | Valkey 9.1 | Kvrocks 2.14 |
+|---|---|---|---|---|
+| One replica: `GET` | 120 (100–131) | 1,176 (1,110–1,297) | 592 (587–669) | 694 (670–731) |
+| `GET`, not pipelined | 31 (28–34) | 183 (179–183) | 68 (62–75) | 254 (179–259) |
+| `SET` | 149 (114–153) | 211 (181–214) | 263 (263–275) | |
+| Three replicas: `GET` | 193 (180–213) | 227 (218–236) | 618 (587–647) | |
+| `SET` | 121 (111–128) | 128 (123–131) | 2 (2–127) | |
+| `SET` at 5,000 a second: p50, ms | 1.4 (1.4–1.5) | 1.4 (1.3–1.8) | 2.6 (2.6–2.8) | |
+| p99, ms | 5.6 (4.8–5.8) | 7.2 (5.8–47) | 5.6 (3.0–7.0) | |
+
+**A `SET` takes more CPU time than in 0.6.2:** 22 to 27 µs instead of 15 to 20, and with three replicas 73 to 82 instead of 47 to 53. The run with 47 ms waited 55 CPU-seconds for its host. Valkey's two runs of 2 are unexplained.
+Only Shardfence confirms its leadership for reads. The journal has the [limits and JVM options](../decisions/router-threads.md#what-stands-in-the-way).
