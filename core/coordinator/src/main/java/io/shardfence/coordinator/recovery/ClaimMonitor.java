@@ -44,9 +44,11 @@ final class ClaimMonitor {
     void onClaim(ShardInventory inventory) {
         ShardInventory claim = departureFilter.filterInventory(inventory);
         if (claim == null) {
-            return;
+            // The filter now drops the departures to this shard, so its own chunks must count even if it never answers again.
+            claim = inventory.toBuilder().clearDepartures().build();
+        } else {
+            refreshTimesMs.put(claim.getShard(), env.scheduler().getNowMs() + MAX_CLAIM_AGE_MS);
         }
-        refreshTimesMs.put(claim.getShard(), env.scheduler().getNowMs() + MAX_CLAIM_AGE_MS);
         hasNewClaims |= !claim.equals(claims.put(claim.getShard(), claim));
     }
 
