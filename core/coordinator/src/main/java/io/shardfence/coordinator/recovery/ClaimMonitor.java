@@ -44,7 +44,8 @@ final class ClaimMonitor {
     void onClaim(ShardInventory inventory) {
         ShardInventory claim = departureFilter.filterInventory(inventory);
         if (claim == null) {
-            // The filter now drops the departures to this shard, so its own chunks must count even if it never answers again.
+            // The filter now drops the departures to this shard, so its own chunks must count even if it never answers
+            // again.
             claim = inventory.toBuilder().clearDepartures().build();
         } else {
             refreshTimesMs.put(claim.getShard(), env.scheduler().getNowMs() + MAX_CLAIM_AGE_MS);

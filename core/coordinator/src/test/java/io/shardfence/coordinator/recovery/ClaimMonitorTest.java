@@ -40,7 +40,10 @@ class ClaimMonitorTest {
         ShardInventory.Builder donor = createInventory(DONOR, MAP_VERSION);
         addDeparture(donor, 0, RECIPIENT, MAP_VERSION);
         monitor.onClaim(donor.build());
-        monitor.onClaim(createInventory(OUTDATED_SHARD, 0).addOwnedBounds(0).addOwnedBounds(1).build());
+        monitor.onClaim(createInventory(OUTDATED_SHARD, 0)
+                .addOwnedBounds(0)
+                .addOwnedBounds(1)
+                .build());
 
         runTicks();
 
@@ -65,7 +68,10 @@ class ClaimMonitorTest {
     private void runTicks() {
         Topology.Builder topology = Topology.newBuilder().setChunkCount(CHUNK_COUNT);
         for (int shard = 0; shard <= SILENT_SHARD; shard++) {
-            topology.addShardsBuilder().setId(shard).setStatus(ShardStatus.SHARD_STATUS_ACTIVE).addReplicas(2);
+            topology.addShardsBuilder()
+                    .setId(shard)
+                    .setStatus(ShardStatus.SHARD_STATUS_ACTIVE)
+                    .addReplicas(2);
         }
         requests.clear();
         for (int tick = 0; tick < 20; tick++) {
@@ -75,11 +81,13 @@ class ClaimMonitorTest {
     }
 
     private static ShardInventory createRecipientInventory() {
-        ShardInventory.Builder inventory = createInventory(RECIPIENT, MAP_VERSION).addOwnedBounds(0).addOwnedBounds(1);
+        ShardInventory.Builder inventory =
+                createInventory(RECIPIENT, MAP_VERSION).addOwnedBounds(0).addOwnedBounds(1);
         for (int chunk = 1; chunk <= DepartureFilter.MAX_UNCHECKED_RANGE_COUNT + 1; chunk++) {
             addDeparture(inventory, chunk, SILENT_SHARD, chunk);
         }
-        inventory.addAcquisitionsBuilder()
+        inventory
+                .addAcquisitionsBuilder()
                 .setMapVersion(MAP_VERSION)
                 .setRecipient(RECIPIENT)
                 .setChunkCount(CHUNK_COUNT)
@@ -88,13 +96,15 @@ class ClaimMonitorTest {
     }
 
     private static ShardInventory.Builder createInventory(int shard, long mapVersion) {
-        ShardInventory.Builder inventory = ShardInventory.newBuilder().setShard(shard).setMapVersion(mapVersion);
+        ShardInventory.Builder inventory =
+                ShardInventory.newBuilder().setShard(shard).setMapVersion(mapVersion);
         inventory.getFenceBuilder().setChunkCount(CHUNK_COUNT);
         return inventory;
     }
 
     private static void addDeparture(ShardInventory.Builder inventory, int chunk, int recipient, long mapVersion) {
-        inventory.addDeparturesBuilder()
+        inventory
+                .addDeparturesBuilder()
                 .setMoveId(mapVersion)
                 .setMapVersion(mapVersion)
                 .setRecipient(recipient)
