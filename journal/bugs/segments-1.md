@@ -44,7 +44,7 @@ The router had the evidence: each connection had received 67 to 159 segments out
 
 **Evidence.** With the fix and the same logging, each script undid nothing in 120 trials, at a load of about 200 on 32 cores.
 
-**Cost.** After a stall, such a client's conflicting writes wait for 0.7 s and up to three intervals. From a round trip of about 110 ms they can therefore time out. Those of a stream that never pauses fail at any rate and round trip, until it has lost nothing for 5 s.
+**Cost.** After a stall, such a client's conflicting writes wait for 0.7 s and up to three intervals. From a round trip of about 110 ms they can therefore time out. Those of a stream that never pauses failed at any rate and round trip, until it had lost nothing for 5 s. [latest-1](latest-1.md) has since exempted slow streams.
 The router reads the count only while it suspects a close, so an old loss counts as new when it is first seen.
 
 **Tests.** `LossyBacklogTest`. Its eight cases of backlogs failed without the fix.
@@ -60,4 +60,4 @@ A half-closed backlog still passes in three cases. In each, a live client can se
 | Loses one segment three times in a row | Sends the same segments and loses the same one. Its earlier writes have arrived whole. |
 
 In the first two the router has no evidence at all, so it could only refuse every conflicting write after a stall. In the third any longer silence only moves the number of losses, and soon exceeds a write's timeout.
-That is [wire-1](wire-1.md), and `WATCH` covers it. This is by reasoning; no trial showed these cases. Kernels before 5.4 do not count out-of-order segments, so only the condition on output applies there.
+That is [wire-1](wire-1.md), and `WATCH` covers it. [Later trials](latest-1.md) lost writes by short segments with BBR at a round trip of 100 ms, and by silence from 10% loss. Kernels before 5.4 do not count out-of-order segments, so only the condition on output applies there.

@@ -67,6 +67,10 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
     private static final long MAX_RETRANSMISSION_DELAY_MS = 700;
 
     private static final int INTERVAL_ROUND_TRIPS = 3;
+    /** One full Ethernet segment in each round trip. A backlog delivers less only with a congestion window of about two segments. */
+    private static final int MAX_LOSSY_INTERVAL_BYTES = INTERVAL_ROUND_TRIPS * 1_448;
+    /** Each such poll has read a segment, and this many segments without a loss raise a backlog's congestion window to about six. */
+    private static final int MIN_LOSS_FREE_POLL_COUNT = 32;
     /** In its first interval, a sender in slow start can deliver less than MAX_STREAM_BYTES. */
     private static final int SLOW_STREAM_INTERVAL_COUNT = 2;
     /** Thirty round trips. Slow start delivers MAX_SEND_BUFFER_BYTES in ten. */
@@ -90,6 +94,7 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
     private long proofCount;
     private long readBytes;
     private long pollStartBytes;
+    private long inputPollCount;
     /** What the latest poll with input has read, and the one with input before it. */
     private long lastPollBytes;
 
@@ -130,6 +135,9 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
     private long quietMs;
 
     private long quietBytes;
+    private long quietInputPollCount;
+    /** The length of the last of those intervals that had no input at all. */
+    private long silentMs;
     /** One of those intervals had a slow stream. */
     private boolean hasQuietStream;
 
@@ -165,6 +173,7 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
             boolean isReading,
             long suspicionCount,
             long readBytes,
+            long inputPollCount,
             long shortSegmentPollBytes,
             long pollingMs,
             long writeCount,
@@ -211,6 +220,7 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
             previousPollBytes = lastPollBytes;
             lastPollBytes = readBytes - pollStartBytes;
             pollStartBytes = readBytes;
+            inputPollCount++;
             shortSegmentPollBytes += segmentBytes > 0 && lastPollBytes % segmentBytes != 0 ? lastPollBytes : 0;
         }
         context.fireChannelReadComplete();
@@ -326,6 +336,7 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
                 channel.config().isAutoRead(),
                 suspicionCount,
                 readBytes,
+                inputPollCount,
                 shortSegmentPollBytes,
                 pollingMs,
                 replies.getWriteCount(),
@@ -454,21 +465,24 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
     /**
      * Returns whether the quiet intervals have delivered less than half of what the slowest link would have. A sender that paces its
      * backlog is silent for up to two segments, which take 105 ms on such a link if they have the 64 KiB of a loopback device.
-     * Loss can slow a backlog to any rate, so only a silence that outlasts its retransmission counts then.
+     * Loss can slow a backlog to any rate, so stricter limits apply after one.
      */
     private boolean addQuietInterval(CheckStart start) {
         TcpState state = tcpStateReader.apply(channel);
         quietMs += getIntervalMs(state);
-        quietBytes += readBytes - start.readBytes();
+        long byteCount = readBytes - start.readBytes();
+        quietBytes += byteCount;
+        quietInputPollCount += inputPollCount - start.inputPollCount();
+        silentMs = byteCount == 0 ? silentMs + getIntervalMs(state) : 0;
         hasQuietStream |= !hasStayedEmpty(start);
         boolean hasRecentLoss = hasRecentLoss();
-        if (hasRecentLoss && quietBytes > 0) {
+        if (hasRecentLoss && byteCount >= MAX_LOSSY_INTERVAL_BYTES) {
             resetQuietIntervals();
             return false;
         }
         long extraQuietMs = quietMs - getIntervalMs(state);
         if (extraQuietMs * MIN_LINK_BYTES_PER_MS < 2L * state.inputSegmentBytes()
-                || (hasRecentLoss && extraQuietMs < MAX_RETRANSMISSION_DELAY_MS)) {
+                || (hasRecentLoss && !hasOutlastedLossRecovery(state))) {
             return false;
         }
         boolean isBelowLinkRate = quietBytes < quietMs * MIN_LINK_BYTES_PER_MS / 2;
@@ -491,6 +505,15 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
                 && shortSegmentPollBytes - start.shortSegmentPollBytes() > byteCount * MIN_SHORT_SEGMENT_SHARE;
     }
 
+    /**
+     * Returns whether a backlog would have recovered from its last loss within the quiet intervals, which every loss resets. A silence
+     * must outlast the retransmission. Input must have had enough segments to raise the congestion window. See journal/bugs/latest-1.md.
+     */
+    private boolean hasOutlastedLossRecovery(TcpState state) {
+        return silentMs - getIntervalMs(state) >= MAX_RETRANSMISSION_DELAY_MS
+                || quietInputPollCount >= MIN_LOSS_FREE_POLL_COUNT;
+    }
+
     private boolean hasRecentLoss() {
         return outOfOrderCount != 0 && getNowNs() - lastLossNs < TimeUnit.MILLISECONDS.toNanos(LOSS_MEMORY_MS);
     }
@@ -498,6 +521,8 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
     private void resetQuietIntervals() {
         quietMs = 0;
         quietBytes = 0;
+        quietInputPollCount = 0;
+        silentMs = 0;
         hasQuietStream = false;
     }
 

@@ -3,7 +3,6 @@ package io.shardfence.server.resp;
 import static io.shardfence.server.resp.TestConnection.encodeCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shardfence.fakes.KnownBugs;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -14,6 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LossyBacklogTest {
     private static final String SEGMENT = encodeCommand("SET", "key", "old").repeat(17);
     private static final long MIN_RETRANSMISSION_TIMEOUT_MS = 200;
+    private static final long DELAYED_ACKNOWLEDGMENT_MS = 40;
 
     private final TestConnection connection = new TestConnection(1, null);
     private long roundTripMs;
@@ -57,6 +57,45 @@ class LossyBacklogTest {
         assertThat(isProved).isFalse();
     }
 
+    /** The window restarts at one segment and grows by half a segment in each round trip, as CUBIC's does at least. Each is one poll. */
+    @ParameterizedTest
+    @ValueSource(longs = {10, 40, 100})
+    void backlogWhoseCongestionWindowGrowsAfterEachTimeoutIsNotProved(long roundTripMs) {
+        requestProofAfterStall(roundTripMs);
+
+        for (int lossIndex = 0; lossIndex < 5; lossIndex++) {
+            receiveOutOfOrderSegment();
+            connection.runLoop(MIN_RETRANSMISSION_TIMEOUT_MS + roundTripMs + lossIndex);
+            for (int windowIndex = 0; windowIndex < 16; windowIndex++) {
+                int segmentCount = (windowIndex + 3) / 2;
+                // The router's kernel delays the acknowledgment of less than a full segment.
+                connection.runLoop(roundTripMs + (segmentCount <= 2 ? DELAYED_ACKNOWLEDGMENT_MS : 0));
+                for (int segmentIndex = 0; segmentIndex < segmentCount; segmentIndex++) {
+                    connection.exchangeBytes(SEGMENT);
+                }
+            }
+        }
+
+        assertThat(isProved).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {10, 40, 100})
+    void backlogWhoseLossesKeepItsCongestionWindowAtTwoSegmentsIsNotProved(long roundTripMs) {
+        requestProofAfterStall(roundTripMs);
+
+        for (int windowIndex = 0; windowIndex < 60; windowIndex++) {
+            if (windowIndex % 4 == 0) {
+                receiveOutOfOrderSegment();
+            }
+            connection.runLoop(roundTripMs);
+            connection.exchangeBytes(SEGMENT);
+            connection.exchangeBytes(SEGMENT);
+        }
+
+        assertThat(isProved).isFalse();
+    }
+
     @Test
     void segmentsThatArriveBehindAMissingOneAreNoSilence() {
         requestProofAfterStall(10);
@@ -81,9 +120,10 @@ class LossyBacklogTest {
     }
 
     /** It sends 100 writes a second, and loses one segment a second. */
-    @Test
-    void slowLiveStreamIsProvedBeforeItsTimeout() {
-        requestProofAfterStall(10);
+    @ParameterizedTest
+    @ValueSource(longs = {0, 10, 40})
+    void slowLiveStreamIsProvedBeforeItsTimeout(long roundTripMs) {
+        requestProofAfterStall(roundTripMs);
 
         for (int writeIndex = 0; writeIndex < (Keyspace.TIMEOUT_MS - 200) / 10; writeIndex++) {
             if (writeIndex % 100 == 0) {
@@ -93,7 +133,7 @@ class LossyBacklogTest {
             connection.exchangeBytes(encodeCommand("SET", "key", "new"));
         }
 
-        KnownBugs.expectFailure("latest-1", () -> assertThat(isProved).isTrue());
+        assertThat(isProved).isTrue();
     }
 
     private void requestProofAfterStall(long roundTripMs) {
