@@ -25,7 +25,7 @@ Figures are of 0.7.0 or its development builds, unless they name another version
 | Rows | A row that is missing or outdated on one replica is read so from that replica by `GET` and `snapshot`, until a scrub, move or backup compares it. Rows of 0.6.2 and earlier have no checksum until they are overwritten. |
 | Rows | The comparison of a new replica leaves out staged copies and metadata, as the scrub does. A voter that is rebuilt in place discards its rows before any comparison if its disk lacks twice the store's size, or its shard has two replicas. A range whose wrong replica is not known stays blocked while a voter is down. |
 | RESP | Pipelined writers of shared keys reach 0.2 to 0.33 of the throughput of private keys; [by reasoning](decisions/router-threads.md#shared-keys), the proofs allow 0.4 to 0.6. |
-| RESP | Waits for memory on the peer and HTTP ports have no timeout. `MGET` replies that together exceed the memory for connections end one after another. One connection's `RANGE`, `SCAN` and `DBSIZE` run one at a time. |
+| RESP | `MGET` replies that together exceed the memory for connections end one after another. One connection's `RANGE`, `SCAN` and `DBSIZE` run one at a time. |
 | Commit witnesses | An upgraded shard has none before its first leader. In one run they added 1 to 24% to the median of writes, and 15 to 49% to their p99. |
 | Users | Roles have no key prefixes. Reads and writes of rows are not audited, and the records of `export`, `import` and `snapshot` come from the command. The client's jar is not published. |
 | Monitoring | No metric has the timeouts of Java clients, or the latency of `SCAN` and `RANGE`. |
@@ -45,7 +45,7 @@ Figures are of 0.7.0 or its development builds, unless they name another version
 | Unexplained | With 4,000 shards the servers were 54% idle during a restore of 41 s. Rebuilds of small replicas [wait for compactions](bugs/dense-repair.md). On 950 servers one chunk of a reshard took 18 s longer than the others. On 12 noisy servers one write took 10 s during a repair, and a repair during a rebalance 64 s. |
 | Bench | The preload of `bench` gives up after five passes if a slow replica refuses writes, as for 6,716 of 18.9 million rows in one run. |
 | RESP | Clients that send one command at a time get no backpressure while a router connects. On 12 just-started servers whose hosts withheld 20 to 55% of their time, 2.6% of the first 10 s failed. TLS handshakes of the RESP and HTTP ports do not yield. |
-| RESP | A half-close that comes 50 ms after the router has read the last command counts as a client's timeout, and [cancels the unanswered writes](bugs/known-45.md). At twice the sustainable rate, 12% of the writes on an overloaded machine ended `UNKNOWN`. |
+| RESP | At twice the sustainable rate, 12% of the writes on an overloaded machine ended `UNKNOWN`. |
 | Prune | One server deletes the files, and the job shows no progress while the servers read. A schedule reads an older kept backup again only when it deletes the one before it. Files of interrupted uploads stay while their layer is needed. |
 | Backup | A cut needs all shards within one pause. With 10,000 shards on one overloaded machine, 7 of 8 default backups got theirs, and up to 2.4% of the RESP writes timed out meanwhile. The eighth exited 75. |
 | Lost nodes | If donor and recipient both lose a move, its range refuses requests until an operator imports the saved rows and accepts the loss. A shard without a survivor cannot be recreated: no backup succeeds, and the remedy is `salvage` into a new cluster. |
@@ -60,7 +60,6 @@ Figures are of 0.7.0 or its development builds, unless they name another version
 | Backup | One write took 400 ms during `backup --output` at 400 shards; the cause is unknown. |
 | Placement | The check of an import's room ignores a running removal, and the reverse. Under short terms, a very large cluster [does not try](decisions/placement-timers.md) every server for an exchange of replicas. |
 | Copies | A copy [restarts](decisions/change-confirmation.md) if its recipient accepts no batch for 262,144 entries with deletes, conditional writes or transactions, and the donor's leader then changes. A throttled reshard never catches up if its holds [admit more](bugs/aging-6.md) than 5/8 of what it may send between them. |
-| Clients | Over 2 MiB of one shard's large results in flight during a failover can [end `UNKNOWN`](bugs/resp-6.md). Each replica keeps up to 4 MiB of results, [without a limit for the server](bugs/resp-3.md). A batch at every limit at once [can be `INVALID`](bugs/resp-8.md). |
 | Store | A torn page of the manifest still needs a rebuild in the [moment](decisions/manifest-tail.md) after RocksDB begins a new manifest. Table files that 0.7.0 moved keep checksums without their offset until they are compacted. |
 | Placement | Retired shards keep their empty replicas. Shards on the same servers still exchange chunks. |
 | Placement | By reading, a full server with 16 or more shards that rules pin can keep other full servers from shedding chunks. In one run on an overloaded machine, no move committed for 60 s until the load ended. |

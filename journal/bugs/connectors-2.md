@@ -16,4 +16,4 @@
 
 **Rejected.** Counting every wait would expire the writes of a bulk load that makes progress. One timeout of 10 s was built first, but a correct client behind 2,500 stalled `SET`s can wait nearly that long on a busy machine.
 
-**Not changed.** A frame on the peer port and an HTTP body still wait without a timeout. The Java client has its own, and a shard asks it before it applies a late write.
+**Not changed.** A frame on the peer port still waits without a timeout. The Java client has its own, and a shard asks it before it applies a late write. By reading, an HTTP body never waits for memory, and a large query waits for half of its timeout.

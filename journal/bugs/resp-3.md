@@ -16,8 +16,19 @@ If that omits a value, it releases everything, and waits for 1 MiB for each key.
 
 **The same mistake elsewhere.** `ReadScheduler` admitted 1,024 read transactions by the size of earlier results, although each may return 4 MiB. They now reserve their largest result, 128 MiB in all, which is 32 reads for the store's 16 threads. Found by reading.
 
-Each replica still keeps up to 4 MiB of large results for retries. That is replicated state, so a server's memory cannot decide what is dropped. They now [expire](known-26.md) within 4 minutes, which bounds how long the memory is taken, but not its peak.
-
 **Cost.** An entry with over 512 KiB of values reads that part twice. While one with 32 MiB or more is being read, the server's other entries that need values wait.
 
 **Tests.** `RequestPathTest.replicasShareOneBudgetForTheValuesOfTheirEntries`, `replicaThatStopsApplyingReturnsItsShareOfTheBudget` and `readTransactionsInTheStoreAreLimitedByTheirLargestResults`; `EntryReadsTest`.
+
+## Not fixed
+
+Each replica still keeps up to 4 MiB of large results for retries, in the heap. They [expire](known-26.md) within 4 minutes, which bounds how long the memory is taken, but not its peak.
+One `GETDEL` of 1 MiB on each of 40 replicas left 40 MiB. By calculation, 500 replicas can fill the default heap of 2 GiB. That was not run on real processes.
+
+| Option, not built | Why not |
+|---|---|
+| Drop results when the server's memory is short | They are replicated state, so replicas would differ. |
+| A lower limit for each shard | One result can have 1 MiB, so the sum still has no limit, and more retries [end `UNKNOWN`](resp-6.md). |
+| Keep the values only in the store | It is the fix, but needs a new stored format, and reads from the store for retries and moves. |
+
+`RequestPathTest.replicasShareOneBudgetForTheResultsThatTheyKeep` is expected to fail.

@@ -17,6 +17,6 @@ Without a limit on the result, 31 writes fit. So the Java client sends a limit o
 
 **Cost.** The first large value after small ones takes two commits. A client of 0.7.0 has 31 such writes in flight on each server.
 
-**What remains.** If the connection or the leader fails while more than 2 MiB of one shard's results are in flight, their retries can still end `UNKNOWN`.
+**What remains.** If the connection or the leader fails while more than 2 MiB of one shard's results are in flight, their retries can still end `UNKNOWN`. The error says that the write has run, and the manual lists the limit, because a larger one would add to [resp-3](resp-3.md#not-fixed). `TransactionTest.retryWhoseValueWasDroppedReturnsNoOtherValue` shows it.
 
 **Tests.** `RequestPathTest.writesThatReturnValuesEnterTheLogOnlyWhileTheirRepliesFitIntoALink`, `writesWithSmallReplyLimitsDoNotWait` and `writeThatGetsNoReplySpaceIsRefusedUnapplied`; `JavaWritesTest.largeValueIsReturnedAfterSmallOnes`.

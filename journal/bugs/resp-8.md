@@ -8,4 +8,4 @@
 
 **Test.** `DataLimitsTest.batchDeletes1024Keys` and `TransactionLimitsTest`.
 
-**Cost.** An entry can have 2,048 steps. A deleted key is still sent twice, so a batch at every limit at once, with 1,024 watches and about as many deletes of 1 KiB keys beside 3 MiB of values, can exceed the 6 MiB of an encoded transaction. It is then `INVALID`.
+**Cost.** An entry can have 2,048 steps. A deleted key is still sent twice, so a batch at every limit at once, with 1,024 watches and about as many deletes of 1 KiB keys beside 3 MiB of values, can exceed the 6 MiB of an encoded transaction. It is then `INVALID`, with both sizes in the error. The manual lists that limit, because a higher one would change the largest frame that a server accepts.

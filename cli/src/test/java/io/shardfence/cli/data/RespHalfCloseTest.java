@@ -29,7 +29,7 @@ class RespHalfCloseTest {
     /** The last command is incomplete, so it is unanswered at the close_notify however fast the router is. */
     private static final String INCOMPLETE_SCRIPT = "SET key 1\r\nSET key 2";
 
-    /** One tick of the router. It takes only a later half-close for a client's timeout, and then cancels the writes. */
+    /** One tick of the router. A later half-close can cancel the writes: that is known-45, which LateHalfCloseTest shows. */
     private static final Duration MAX_CLOSE_DELAY = Duration.ofMillis(25);
 
     private static final int MAX_ATTEMPT_COUNT = 100;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.fakes.FakeStateStore;
+import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.RowChecksums;
@@ -184,6 +185,25 @@ class RequestPathTest {
                                 .getStepsCount())
                         .isEqualTo(rowCount));
         assertThat(budget.getReservedBytes()).isZero();
+    }
+
+    /** The rows are deleted, so only the results remain. No limit exists for them yet, so the test uses that of the entries' values. */
+    @Test
+    void replicasShareOneBudgetForTheResultsThatTheyKeep() {
+        long keptBytes = 0;
+        for (int index = 1; index <= 40; index++) {
+            Leader other = new Leader(index);
+            other.runOperation(createOperation(OperationKind.OPERATION_KIND_SET, KEY, LARGEST_VALUE));
+            Result result = other.runOperation(createTransaction(Transaction.newBuilder()
+                    .addSteps(Steps.beginStep(OperationKind.OPERATION_KIND_DELETE, KEY, ByteString.EMPTY)
+                            .setReturnsValue(true))));
+            assertThat(result.getValue().size()).isGreaterThan(Limits.MAX_VALUE_BYTES);
+            keptBytes += other.shard.getState().estimateStoredByteCount();
+        }
+
+        long totalBytes = keptBytes;
+        KnownBugs.expectFailure(
+                "resp-3", () -> assertThat(totalBytes).isLessThanOrEqualTo(PrefetchBudget.MAX_RESERVED_BYTES));
     }
 
     @ParameterizedTest
