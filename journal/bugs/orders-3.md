@@ -28,4 +28,4 @@ Nothing withdrew the confirmation afterwards. This was found by reading, and the
 
 **Cost.** If the coordinators have restarted and some shard has no leader, continued shards serve up to 10 s later. A suspended shard refuses all its keys, not only the moved ones. Until the recovery, each shard sends its inventory every 10 s.
 
-**Limit,** since narrowed by [arrivals-1](arrivals-1.md). While the recipient has no leader, nothing shows the rollback. After the 10 s the donor then serves its old rows, until about a second after the recipient's first report. `recover --coordinators` asks for a confirmation in that case, and saves those rows.
+**Limit,** since removed by [arrivals-1](arrivals-1.md). While the recipient has no leader, nothing shows the rollback. After the 10 s the donor then serves its old rows, until about a second after the recipient's first report. `recover --coordinators` asks for a confirmation in that case, and saves those rows.

@@ -1,5 +1,5 @@
 /*
- * The correction of a shard's ownership after `recover --trust-disks` or the start of a sole replica, in three independent parts.
+ * The correction of a shard's ownership after `recover --trust-disks` or the start of a sole replica, in four independent parts.
  *
  * By default, three voters elect leaders, and two of them have been trusted. Entries are replicated one at a time,
  * and a leader may fail after any of them.
@@ -9,6 +9,9 @@
  * The donor may go back to any earlier disk.
  *
  * With `hasSoleReplica`, one chunk moves to and from a shard of one replica, which restarts on its current disk or on any earlier one.
+ *
+ * With `hasSilentRecipient`, a donor is continued on a disk from before a move, whose commit the coordinators may lose at any election.
+ * The recipient reports at any time, or never.
  */
 
 #include "checks.pml"
@@ -16,13 +19,14 @@
 #define VOTERS 3
 #define MAX_LENGTH (2 * MAX_TERM)
 
-bool splitsChunks, hasSoleReplica;
+bool splitsChunks, hasSoleReplica, hasSilentRecipient;
 
 mtype = {
   DoubtPrecedesService, /* no leader serves before a doubt is committed */
   CutoverIsNotUndone,   /* the donor keeps its receipt if the recipient has applied the commit */
   OwnershipFollowsMap,  /* a corrected shard owns what the map says */
   RestartIsNotCorrected, /* a sole replica that has lost no entry applies no correction */
+  CorrectionAwaitsEvidence, /* a donor is confirmed in a chunk that has left it only after an operator has given up the recipient */
   MarksAreCleared, CorrectionDefersSplit, CorrectionDropsReceipt, OldDiskIsCorrected, CheckAppliesCommit /* goals */
 };
 mtype = {
@@ -32,7 +36,9 @@ mtype = {
   sole_replica_skips_check,  /* a sole replica serves directly after its start */
   any_list_ends_check,       /* a directive from before the start ends the check */
   check_precedes_decision,   /* the coordinators answer a check while they hold an undecided receipt of that shard */
-  check_ignores_receipts     /* the check compares with the map before it applies the listed commits */
+  check_ignores_receipts,    /* the check compares with the map before it applies the listed commits */
+  correction_wait_times_out, /* the wait for a silent shard has a timeout */
+  earlier_report_ends_wait   /* a report from before the coordinators' election ends that wait */
 };
 
 #define ACTION(guard, effect) d_step { (guard) -> effect }
@@ -256,6 +262,32 @@ proctype SoleReplica() {
   od
 }
 
+/* ---- The wait for the other shards' reports: CorrectionGate and SilentShards ---- */
+
+bool hasMoved, logHasCommit, hasReported, isAbandoned, isRolledBack;
+
+/* A lagging coordinator keeps the reports that it received before it was cut off. */
+inline ElectCoordinator(keepsCommit) {
+  printf("STEP ElectCoordinator keepsCommit=%d\n", keepsCommit);
+  logHasCommit = logHasCommit && keepsCommit;
+  hasReported = hasReported && HAS_RACE(earlier_report_ends_wait);
+  isAbandoned = false;
+  isRolledBack = isRolledBack && keepsCommit
+}
+
+proctype SilentRecipient() {
+  do
+  :: ACTION(!hasMoved, printf("STEP CommitMove\n"); hasMoved = true; logHasCommit = true)
+  :: ACTION(true, ElectCoordinator(true))
+  :: ACTION(true, ElectCoordinator(false))
+  :: ACTION(true, printf("STEP ReceiveReport\n"); hasReported = true; isRolledBack = hasMoved && !logHasCommit)
+  :: ACTION(true, printf("STEP AbandonRecipient\n"); isAbandoned = true)
+  :: ACTION(!isRolledBack && (hasReported || isAbandoned || HAS_RACE(correction_wait_times_out)),
+       printf("STEP CorrectDonor\n");
+       check(CorrectionAwaitsEvidence, !hasMoved || logHasCommit || isAbandoned))
+  od
+}
+
 init {
   byte index;
   atomic {
@@ -266,6 +298,7 @@ init {
        oldDisk.hasReceipt = true;
        run Splitter()
     :: hasSoleReplica -> run SoleReplica()
+    :: hasSilentRecipient -> run SilentRecipient()
     :: else ->
        isMarked[0] = true;
        isMarked[1] = true;

@@ -124,6 +124,7 @@ enum Bounds {
     TRUSTED_DISKS(Specification.CORRECTION, "splitsChunks = false"),
     CORRECTED_SPLIT(Specification.CORRECTION, "splitsChunks = true"),
     SOLE_REPLICA(Specification.CORRECTION, "hasSoleReplica = true"),
+    DEFERRED_CORRECTION(Specification.CORRECTION, "hasSilentRecipient = true"),
     WITNESSED_ROLLBACK(Specification.WITNESSES, "grows = false"),
     WITNESSED_GROWTH(Specification.WITNESSES, "grows = true"),
     ROLLING_UPGRADE(Specification.UPGRADE, "losesFinalization = true"),

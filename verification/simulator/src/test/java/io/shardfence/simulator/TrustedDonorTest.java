@@ -7,16 +7,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.shardfence.client.DataResult;
+import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeDisk;
-import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.LostNodesReply;
 import io.shardfence.protocol.wire.StatusQuery;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.SimulatedClient;
 import io.shardfence.simulator.cluster.SimulatedNode;
 import io.shardfence.simulator.fault.NodeFaults;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -56,9 +58,7 @@ class TrustedDonorTest extends OutageScenario {
         assertThat(isRollbackReported()).isFalse();
         assertThat(readMovedValues()).isEmpty();
         assertThat(isDonorInDoubt()).isTrue();
-        assertThat(script.runRequest(AdminRequest.newBuilder().setStatus(StatusQuery.getDefaultInstance()))
-                        .toString())
-                .contains("shard 0 cannot serve without a report from shard 1");
+        assertThat(readWarnings()).contains("shard 0 cannot serve without a report from shard 1");
 
         script.restartNodes(listReplicas(RECIPIENT));
         script.simulation.waitUntil(
@@ -82,16 +82,19 @@ class TrustedDonorTest extends OutageScenario {
         assertThat(readMovedValues()).isEmpty();
     }
 
+    /** The donor has no doubt, because all its replicas and its commit witnesses start on old disks. */
     @Test
     void donorServesNoStaleRowOnceTheCoordinatorsReportTheirRollback() {
-        restartAfterPowerCut(List.of(1, 2));
-        blockRecipientLinks();
-        script.restartNodes(listReplicas(RECIPIENT).subList(2, 3));
-        trustDisks(getNodes(1, 2));
-        trustDisks(listReplicas(DONOR).subList(0, 2));
-        script.simulation.waitUntil("the donor is confirmed without the recipient", () -> !isDonorInDoubt());
+        startCluster(ClusterShape.createStopped(9, 3, 16, 3, 4));
+        List<SimulatedNode> oldNodes = cluster.getAllNodes().stream()
+                .filter(node -> !listReplicas(RECIPIENT).contains(node))
+                .toList();
+        cutPowerAfterMove(oldNodes);
+        script.restartNodes(oldNodes);
+        cluster.getScheduler().runFor(15_000);
+        assertThat(readMovedValues()).isNotEmpty().allMatch(value -> value <= lastValueBeforeMove);
 
-        cluster.getNetwork().unblockAllLinks();
+        script.restartNodes(listReplicas(RECIPIENT));
         script.simulation.waitUntil(
                 "the recipient has a leader",
                 () -> cluster.findShardLeader(RECIPIENT).isPresent());
@@ -102,6 +105,7 @@ class TrustedDonorTest extends OutageScenario {
         assertRecoveryServesCurrentRows(true);
     }
 
+    /** arrivals-1. */
     @Test
     void donorServesNoStaleRowWhileTheRecipientsServersRunWithoutALeader() {
         trustDisksWithoutRecipient(List.of(1, 2));
@@ -109,9 +113,67 @@ class TrustedDonorTest extends OutageScenario {
         script.restartNodes(listReplicas(RECIPIENT));
         cluster.getScheduler().runFor(30_000);
 
-        List<Long> values = readMovedValues();
+        assertThat(readMovedValues()).isEmpty();
+        assertThat(readWarnings()).contains("stop one of its servers at a time");
 
-        KnownBugs.expectFailure("arrivals-1", () -> assertThat(values).allMatch(value -> value > lastValueBeforeMove));
+        List<SimulatedNode> lostNodes = listReplicas(RECIPIENT).subList(0, 2);
+        NodeFaults.powerOff(lostNodes);
+        AdvisedOperator operator = new AdvisedOperator(script, lostNodes);
+        operator.followAdvice();
+
+        assertThat(operator.hasAcceptedContradictions).isFalse();
+        assertThat(readMovedValues()).hasSameSizeAs(MOVED_KEYS).allMatch(value -> value > lastValueBeforeMove);
+        assertThat(countReadableRows()).isEqualTo(KEY_COUNT);
+    }
+
+    @Test
+    void donorServesOnceASilentShardWithRunningServersIsGivenUp() {
+        trustDisksWithoutRecipient(List.of());
+        List<SimulatedNode> recipients = listReplicas(RECIPIENT);
+        recipients.forEach(node -> node.replaceDisk(new FakeDisk(cluster.getScheduler())));
+        script.restartNodes(recipients);
+        cluster.getScheduler().runFor(30_000);
+        assertThat(isDonorInDoubt()).isTrue();
+        assertThat(readWarnings()).contains("stop one of its servers at a time");
+
+        NodeFaults.powerOff(recipients.subList(0, 1));
+        cluster.getScheduler().runFor(5_000);
+        script.planRecovery(recipients.subList(0, 1));
+        cluster.getScheduler().runFor(5_000);
+        assertThat(isDonorInDoubt()).isTrue();
+        LostNodesReply reply = script.recoverNodes(recipients.subList(0, 1));
+
+        assertThat(reply.getProblem()).contains("no replica of shard 1 survives");
+        assertThat(isDonorInDoubt()).isFalse();
+        assertThat(countReadableRows()).isPositive();
+        assertThat(readMovedValues()).isEmpty();
+    }
+
+    /** Coordinator 1 never restarts, and has the recipient's report from before the move. */
+    @Test
+    void reportFromBeforeTheElectionDoesNotEndTheWait() {
+        startCluster(ClusterShape.createStopped(9, 3, 16, 3, 4));
+        List<SimulatedNode> oldNodes = Stream.concat(listReplicas(DONOR).subList(0, 2).stream(), listReplicas(2).stream()).toList();
+        // Coordinator 2 gets the shorter log, so that coordinator 1 is elected.
+        FakeDisk coordinatorDisk = cluster.getNode(2).getDisk().copy();
+        var unused = runCommand(Commands.createAbort("abort", "unknown-job"));
+        cluster.getScheduler().runFor(3_000);
+        cluster.getNetwork().isolateNodes(Set.of(1));
+        cluster.getScheduler().runFor(5_000);
+        List<FakeDisk> oldDisks = copyDisksAndMoveRange(oldNodes);
+        NodeFaults.powerOff(cluster.getAllNodes().stream()
+                .filter(node -> node.getId() != 1)
+                .toList());
+        replaceDisks(oldNodes, oldDisks);
+        cluster.getNode(2).replaceDisk(coordinatorDisk);
+        cluster.getNetwork().unblockAllLinks();
+        script.restartNodes(getNodes(2));
+        script.restartNodes(oldNodes);
+
+        trustCoordinatorsAndDonor();
+
+        assertThat(readMovedValues()).isEmpty();
+        assertThat(readWarnings()).contains("shard 0 cannot serve without a report from shard 1");
     }
 
     @Test
@@ -156,13 +218,24 @@ class TrustedDonorTest extends OutageScenario {
                         Stream.concat(donors.stream(), bystanders.stream()),
                         oldCoordinatorIds.stream().map(cluster::getNode))
                 .toList();
-        List<FakeDisk> oldDisks =
-                oldNodes.stream().map(node -> node.getDisk().copy()).toList();
+        cutPowerAfterMove(oldNodes);
+    }
+
+    private void cutPowerAfterMove(List<SimulatedNode> oldNodes) {
+        List<FakeDisk> oldDisks = copyDisksAndMoveRange(oldNodes);
+        NodeFaults.powerOff(cluster.getAllNodes());
+        replaceDisks(oldNodes, oldDisks);
+    }
+
+    private List<FakeDisk> copyDisksAndMoveRange(List<SimulatedNode> nodes) {
+        List<FakeDisk> disks = nodes.stream().map(node -> node.getDisk().copy()).toList();
         lastValueBeforeMove = script.getLastValue();
         moveRangeAndWriteKeys();
+        return disks;
+    }
 
-        NodeFaults.powerOff(cluster.getAllNodes());
-        IntStream.range(0, oldNodes.size()).forEach(index -> oldNodes.get(index).replaceDisk(oldDisks.get(index)));
+    private static void replaceDisks(List<SimulatedNode> nodes, List<FakeDisk> disks) {
+        IntStream.range(0, nodes.size()).forEach(index -> nodes.get(index).replaceDisk(disks.get(index)));
     }
 
     /** The coordinators come first. {@code firstShard} reports to them before {@code secondShard} has a leader. */
@@ -178,6 +251,10 @@ class TrustedDonorTest extends OutageScenario {
         script.restartNodes(Stream.of(getNodes(1, 2), listReplicas(DONOR).subList(0, 2), listReplicas(2))
                 .flatMap(List::stream)
                 .toList());
+        trustCoordinatorsAndDonor();
+    }
+
+    private void trustCoordinatorsAndDonor() {
         trustDisks(getNodes(1, 2));
         // The manual says to repeat the command while a shard waits.
         for (int count = 0; count < 3; count++) {
@@ -186,7 +263,7 @@ class TrustedDonorTest extends OutageScenario {
         cluster.getScheduler().runFor(60_000);
     }
 
-    /** The gate has a timeout only while the silent shard's servers all run. These cannot elect a leader. */
+    /** The recipient's servers then cannot elect a leader. */
     private void blockRecipientLinks() {
         List<Integer> recipientIds = cluster.getTopology().getShards(RECIPIENT).getReplicasList();
         recipientIds.forEach(
@@ -218,6 +295,10 @@ class TrustedDonorTest extends OutageScenario {
     private void assertRecoveryServesCurrentRows(boolean acceptsDataLoss) {
         recoverCoordinators(acceptsDataLoss);
         assertThat(readMovedValues()).hasSameSizeAs(MOVED_KEYS).allMatch(value -> value > lastValueBeforeMove);
+    }
+
+    private String readWarnings() {
+        return String.join("\n", script.simulation.readStatus().getWarningsList());
     }
 
     private boolean isRollbackReported() {

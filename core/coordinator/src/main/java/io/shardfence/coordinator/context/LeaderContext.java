@@ -34,6 +34,7 @@ public record LeaderContext(
         IntSet laggingShards,
         IntSet contradictingShards,
         InheritedLists inheritedLists,
+        SilentShards silentShards,
         StopPriority stopPriority) {
     /** Fewer shards are all visited within about a millisecond. */
     static final int MAX_UNDEFERRED_SHARD_COUNT = 256;
@@ -59,6 +60,7 @@ public record LeaderContext(
                 new IntRBTreeSet(),
                 new IntRBTreeSet(),
                 new InheritedLists(state, rules.keepsInheritedReceipts()),
+                new SilentShards(state),
                 new StopPriority(env.scheduler()));
     }
 

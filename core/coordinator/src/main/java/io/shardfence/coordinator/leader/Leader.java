@@ -351,6 +351,7 @@ public final class Leader implements StateListener {
         if (report.getShard() >= context.state().getTopology().getShardsCount()) {
             return;
         }
+        context.silentShards().onReport(report);
         // After a restore of volumes, a shard with a doubt keeps its old history number until it has the answer.
         directives.answerDoubt(report);
         directives.markIfOutdated(report.getShard());
@@ -372,6 +373,10 @@ public final class Leader implements StateListener {
         commands.onReport(report.getShard());
         balancerDue |= report.getTerm() != previous.getTerm() || opener.getFreeSlotCount() > freeSlotCount;
         advanceTask.request();
+    }
+
+    public void abandonShards(List<Integer> shards) {
+        context.silentShards().abandonShards(shards);
     }
 
     public void onHeartbeat(int node, ServerHeartbeat heartbeat) {

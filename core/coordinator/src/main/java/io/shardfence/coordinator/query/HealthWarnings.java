@@ -84,7 +84,7 @@ record HealthWarnings(LeaderContext context, List<GroupCondition> groups) {
                 .filter(report -> report.getOwnershipDoubtId() != 0 && !report.getDoubtIsCheck())
                 .map(report -> Groups.formatName(report.getShard()))
                 .toList();
-        SilentShards silentShards = new SilentShards(context);
+        SilentShards silentShards = context.silentShards();
         List<Integer> awaitedShards =
                 continuedShards.isEmpty() || context.state().isRolledBack()
                         ? List.of()
@@ -92,17 +92,23 @@ record HealthWarnings(LeaderContext context, List<GroupCondition> groups) {
         if (awaitedShards.isEmpty()) {
             return Optional.empty();
         }
-        List<String> names = awaitedShards.stream()
-                .flatMap(shard -> silentShards.listAbsentReplicas(shard).stream())
+        List<String> absentNames = awaitedShards.stream()
+                .flatMap(shard -> silentShards.listRemainingReplicas(shard).stream())
+                .filter(node -> !context.liveness().isReachable(node))
                 .distinct()
                 .sorted()
                 .map(context.liveness()::getNodeName)
                 .toList();
+        String remedy = absentNames.isEmpty()
+                ? "no server of it is down, so check what its replicas wait for, and their links and disks. If it cannot get a leader,"
+                        + " stop one of its servers at a time and give that up, until it has a leader or no survivor; begin with "
+                        + RecoveryAdvice.formatLostNodesCommand(List.of("NAME"))
+                : "start " + joinNames(absentNames)
+                        + ". If their disks are lost for good, end the wait by declaring that; begin with "
+                        + RecoveryAdvice.formatLostNodesCommand(absentNames);
         return Optional.of("after `recover`, " + joinNames(continuedShards) + " cannot serve without a report from "
                 + joinNames(awaitedShards.stream().map(Groups::formatName).toList())
-                + ", to which chunks may have moved: start " + joinNames(names)
-                + ". If their disks are lost for good, end the wait by declaring that; begin with "
-                + RecoveryAdvice.formatLostNodesCommand(names));
+                + ", to which chunks may have moved: " + remedy);
     }
 
     private boolean hasOnlyLostVoters(GroupCondition group) {

@@ -69,12 +69,14 @@ class DirectiveSenderTest {
                     assertThat(method.getName()).isIn("getTerm", "getAppliedLeadershipId");
                     return script.term;
                 });
-        return new DirectiveSender(new LeaderContext(
+        LeaderContext context = new LeaderContext(
                 network.connect(1, scheduler.createProcess()).createEnvironment(Tracer.NONE),
                 CoordinatorRules.DEFAULT,
                 script.state,
                 replica,
                 reports,
-                new NodeLiveness(scheduler)));
+                new NodeLiveness(scheduler));
+        context.silentShards().onReport(reports.getReport(0));
+        return new DirectiveSender(context);
     }
 }

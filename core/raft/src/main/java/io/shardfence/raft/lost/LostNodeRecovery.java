@@ -36,6 +36,7 @@ public final class LostNodeRecovery {
     private final BooleanSupplier isParked;
     private final Supplier<Topology> topology;
     private final Consumer<SurvivingReplica.Builder> describeState;
+    private final Consumer<List<Integer>> abandonShards;
     private final Map<Long, SurveyResult> resultsBySurvey = new TreeMap<>();
 
     /** Sends a request to the coordinators, and calls back once, with a retryable reply after a few seconds. */
@@ -51,13 +52,15 @@ public final class LostNodeRecovery {
         void onRefusal(Outcome outcome);
     }
 
-    /** {@code describeState} adds what only the state machine of a replica knows. */
+    /** {@code describeState} adds what only the state machine of a replica knows. {@code abandonShards} gets the shards without a survivor. */
     public LostNodeRecovery(
             Environment env,
             RaftHost raftHost,
             BooleanSupplier isParked,
             Supplier<Topology> topology,
-            Consumer<SurvivingReplica.Builder> describeState) {
+            Consumer<SurvivingReplica.Builder> describeState,
+            Consumer<List<Integer>> abandonShards) {
+        this.abandonShards = abandonShards;
         this.describeState = describeState;
         this.env = env;
         this.raftHost = raftHost;
@@ -99,6 +102,7 @@ public final class LostNodeRecovery {
                 }
             }
             case ORDER -> raftHost.continueGroup(message.getOrder());
+            case ABANDONED_SHARDS -> abandonShards.accept(message.getAbandonedShards().getShardsList());
             case BODY_NOT_SET -> {}
         }
     }

@@ -104,6 +104,7 @@ final class RecoveryRun {
         } else if (!unfinished.isEmpty()) {
             sendOrders(isFenceImpossible ? unfinished : selectFirstShards(unfinished, allPlans.get(0)));
         } else if (allPlans.stream().anyMatch(GroupPlan::doubtsOwnership) && !isFenceImpossible) {
+            sendAbandonedShards(survey, allPlans);
             checkRollback("some shards wait for the coordinators to confirm their chunks");
         } else {
             finishRequest(allPlans);
@@ -187,6 +188,26 @@ final class RecoveryRun {
                 + " no leader yet");
     }
 
+    /** The topology does not show that such a shard will never report, if a server with an empty or damaged replica of it still runs. */
+    private void sendAbandonedShards(SurveyResult survey, List<GroupPlan> plans) {
+        LostNodesMessage.Builder message = LostNodesMessage.newBuilder();
+        message.getAbandonedShardsBuilder().addAllShards(listShardsWithoutSurvivor(plans));
+        if (message.getAbandonedShards().getShardsCount() > 0) {
+            Topologies.listCoordinators(survey.topology()).stream()
+                    .filter(survey::hasAnswered)
+                    .forEach(coordinator -> node.sendMessage(coordinator, message));
+        }
+    }
+
+    private static List<Integer> listShardsWithoutSurvivor(List<GroupPlan> plans) {
+        return plans.stream()
+                .filter(plan -> plan.isAffected()
+                        && plan.selectAction() == GroupPlan.Action.IMPOSSIBLE
+                        && plan.group() != Groups.COORDINATOR)
+                .map(GroupPlan::group)
+                .toList();
+    }
+
     private void logLostNodes() {
         if (record == null) {
             Command.Builder command = Command.newBuilder().setId(commandId).setCaller(request.getCaller());
@@ -227,12 +248,7 @@ final class RecoveryRun {
                     "the coordinators have lost their log or a part of it, so the recovery is incomplete; keep the lost nodes"
                             + " stopped, run `shardfence recover --coordinators`, and then this command again");
         }
-        List<String> lostShards = plans.stream()
-                .filter(plan -> plan.isAffected()
-                        && plan.selectAction() == GroupPlan.Action.IMPOSSIBLE
-                        && plan.group() != Groups.COORDINATOR)
-                .map(plan -> Groups.formatName(plan.group()))
-                .toList();
+        List<String> lostShards = listShardsWithoutSurvivor(plans).stream().map(Groups::formatName).toList();
         if (!lostShards.isEmpty()) {
             problems.add(
                     "no replica of " + String.join(", ", lostShards)
