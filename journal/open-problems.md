@@ -35,8 +35,7 @@ Figures are of 0.7.0 or its development builds, unless they name another version
 | Repair | Above a mean of 12 copysets a server, a repair copies up to 1.5 times the lost replicas. |
 | Upgrades | The first start after 0.6.2 needs up to 32 MiB for a copy of the newest log segment, and its warning understates that. |
 | Volumes | Seen once under overload: reads were `UNAVAILABLE` [just after](decisions/check-0.7-volumes.md#unexplained) `restore --volumes` had exited 0. A sole coordinator that is restored with a cluster file which names a later one waits for that one. |
-| Coordinators | A shard without a leader blocks `recover --coordinators` until `recover --lost-nodes`. Empty coordinators lose settings, outcomes and the audit log. |
-| Coordinators | If half of the witness shards are lost for good, no stop is OK. |
+| Coordinators | Empty coordinators lose settings, outcomes and the audit log. |
 | Holds | A start that will be refused can log a problem of a snapshot window. |
 | Upgrades | `scripts/test-upgrade` [missed three of four](decisions/check-0.8-upgrade.md) planted missing gates, and CI does not run it. |
 | Backup | The first backup of a recreated cluster, or after a loss of all coordinators below cluster version 9, cannot notice a mount that is missing on every machine. |
@@ -48,11 +47,6 @@ Figures are of 0.7.0 or its development builds, unless they name another version
 | RESP | At twice the sustainable rate, 12% of the writes on an overloaded machine ended `UNKNOWN`. |
 | Prune | One server deletes the files, and the job shows no progress while the servers read. A schedule reads an older kept backup again only when it deletes the one before it. Files of interrupted uploads stay while their layer is needed. |
 | Backup | A cut needs all shards within one pause. With 10,000 shards on one overloaded machine, 7 of 8 default backups got theirs, and up to 2.4% of the RESP writes timed out meanwhile. The eighth exited 75. |
-| Lost nodes | If donor and recipient both lose a move, its range refuses requests until an operator imports the saved rows and accepts the loss. A shard without a survivor cannot be recreated: no backup succeeds, and the remedy is `salvage` into a new cluster. |
-| Lost nodes | A node that was declared lost, but only cut off, serves until it reaches a survivor. That notice is not durable, and cannot reach a node with the certificate of a removed CA, or of 0.6.2 or earlier. |
-| Lost nodes | Below cluster version 9 the rows of an unprepared copy [are still served](bugs/lineage-1.md). `recover --coordinators` waits for replaced coordinators until they are deleted from the cluster file. |
-| Old disks | Some [evidence of later moves](decisions/missed-arrivals.md) is not used. |
-| Old disks | A shard of one replica on an old disk has lost its later writes without a warning. So has a shard with every replica and witness on an old disk, if it has lost no move. |
 | Users | A node that has missed a removal, or is empty, serves that credential the rows that it can reach, and its own routes, until it hears of the change. |
 | Recovery | A group of three still [waits](../docs/internals/recovery.md) if a second replica crashes within 2 minutes of a silent death, or if one of three machines that each run a coordinator and a server stays off after all stopped. |
 | Store | A long reader pins other ranges too if its changed rows do not fit twice. Opening a rebuilt replica scans metadata on the event loop. An ingestion waits for a compaction. Some aborts are followed by 300 MiB of compaction. At 40,000 table files, each flush and each ingestion of a moved chunk takes [50 to 100 ms](decisions/dense-servers.md). |

@@ -17,6 +17,9 @@ Servers that miss `restore --volumes` [do the same](later-servers-outlive-a-rest
 
 Only a weaker step 2 avoids the loss: a lease from the coordinators, which the recovery outwaits. Every outage of the coordinators that outlasts the lease would then stop all shards.
 
+A node that cannot be told of its loss is in the same state: one with the certificate of a removed CA, or of release 0.6.2 or earlier.
+The notice is not durable, but a restarted node is unverified. Only a lost node that was never told could verify it, or lost nodes that are a whole cluster by themselves.
+
 **Way out.** Power off the named nodes, or block their clients, before the command.
 
-**Test.** `PartitionedLostNodesTest`, expected to fail: the write returns OK, and the read "before". It does not cover `restore --volumes`.
+**Test.** `PartitionedLostNodesTest`, expected to fail: the write returns OK, and the read "before". It does not cover `restore --volumes`. Its other case passes: nodes that were told restart out of reach, and serve nothing.

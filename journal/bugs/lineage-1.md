@@ -13,3 +13,4 @@ The operator imports the newer source first. `import --overwrite` was no remedy,
 **Test.** `UnpreparedCopyTest`.
 
 **Cost.** Those rows are refused until an import, and the shard serves only once they are saved. At cluster version 8 the copy is committed as in 0.7.0, whose replicas apply the same entry.
+Any node may return to 0.7.0 and lead until the upgrade is finalized, so no later build can prevent that.

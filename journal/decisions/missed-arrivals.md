@@ -26,7 +26,7 @@
 **Costs,** counted and not timed. A commit writes one more key of about 50 bytes on each coordinator, which is never deleted, like the history. A donor keeps one hint for each range that it gave away, instead of one for each run of them.
 That is at most one for each chunk, and a redirect covers fewer chunks. An inventory grows by up to 2 MiB, and a recovery holds all of them in memory. [A later check](check-0.8-claims.md) has measured that.
 
-**Limits.**
+**Limits.** The first four are the open bug [arrivals-5](../bugs/arrivals-5.md).
 
 - Moves from before cluster version 9 are no evidence. A prepared copy of such a move is saved and named once the move has closed.
 - An inventory has only the latest 65,536 hints.

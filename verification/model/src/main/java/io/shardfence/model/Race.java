@@ -452,9 +452,13 @@ public enum Race implements KnownRace {
             "RestartIsNotCorrected",
             "A restart during a cutover causes a correction of ownership."),
     CORRECTION_WAIT_TIMES_OUT(
-            Bounds.DEFERRED_CORRECTION, "CorrectionAwaitsEvidence", "A correction's wait for a silent shard has a timeout."),
+            Bounds.DEFERRED_CORRECTION,
+            "CorrectionAwaitsEvidence",
+            "A correction's wait for a silent shard has a timeout."),
     EARLIER_REPORT_ENDS_WAIT(
-            Bounds.DEFERRED_CORRECTION, "CorrectionAwaitsEvidence", "A report from before the coordinators' election ends a correction's wait."),
+            Bounds.DEFERRED_CORRECTION,
+            "CorrectionAwaitsEvidence",
+            "A report from before the coordinators' election ends a correction's wait."),
     TAKEOVER_IGNORES_LATER_REPORTS(
             Bounds.SKIPPED_LISTS, "OutdatedListIsReplaced", "A new leader decides only once which shards need a list."),
     TAKEOVER_IGNORES_SETTINGS(

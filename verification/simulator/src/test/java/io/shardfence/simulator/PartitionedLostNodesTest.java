@@ -11,6 +11,7 @@ import io.shardfence.routing.ClusterClient;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.SimulatedClient;
 import io.shardfence.simulator.cluster.SimulatedNode;
+import io.shardfence.simulator.fault.NodeFaults;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -55,6 +56,34 @@ class PartitionedLostNodesTest {
                                 write.isFailure() || read.value().toStringUtf8().equals("after"))
                         .as("the write returned %s, and the read %s", write, read)
                         .isTrue());
+    }
+
+    /** The notice of their loss is not durable, but they cannot verify each other. */
+    @Test
+    void nodesThatWereToldOfTheirLossServeNothingAfterARestartOutOfReach() {
+        List<SimulatedNode> lostNodes = List.of(
+                script.cluster.getNode(1),
+                script.cluster.getNode(2),
+                script.listServers().get(0),
+                script.listServers().get(1));
+        SimulatedClient oldClient = script.cluster.startClient();
+        NodeFaults.powerOff(lostNodes);
+        script.simulation.getScheduler().runFor(5_000);
+        script.recoverNodes(lostNodes);
+        script.restartNodes(lostNodes);
+        script.simulation.getScheduler().runFor(10_000);
+
+        List<Integer> survivorIds = List.of(3, script.listServers().get(2).getId());
+        script.cluster
+                .getNetwork()
+                .addFilter((sender, receiver, lane, message) ->
+                        survivorIds.contains(sender) == survivorIds.contains(receiver));
+        script.restartNodes(lostNodes);
+        script.simulation.getScheduler().runFor(10_000);
+
+        DataResult write = execute(oldClient.client(), OperationKind.OPERATION_KIND_SET, "after");
+        assertThat(write.isFailure()).isTrue();
+        assertThat(write.reason()).contains("unverified");
     }
 
     private DataResult execute(ClusterClient client, OperationKind kind, String value) {

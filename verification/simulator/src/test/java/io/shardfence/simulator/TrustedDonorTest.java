@@ -153,7 +153,9 @@ class TrustedDonorTest extends OutageScenario {
     @Test
     void reportFromBeforeTheElectionDoesNotEndTheWait() {
         startCluster(ClusterShape.createStopped(9, 3, 16, 3, 4));
-        List<SimulatedNode> oldNodes = Stream.concat(listReplicas(DONOR).subList(0, 2).stream(), listReplicas(2).stream()).toList();
+        List<SimulatedNode> oldNodes = Stream.concat(
+                        listReplicas(DONOR).subList(0, 2).stream(), listReplicas(2).stream())
+                .toList();
         // Coordinator 2 gets the shorter log, so that coordinator 1 is elected.
         FakeDisk coordinatorDisk = cluster.getNode(2).getDisk().copy();
         var unused = runCommand(Commands.createAbort("abort", "unknown-job"));
@@ -161,9 +163,8 @@ class TrustedDonorTest extends OutageScenario {
         cluster.getNetwork().isolateNodes(Set.of(1));
         cluster.getScheduler().runFor(5_000);
         List<FakeDisk> oldDisks = copyDisksAndMoveRange(oldNodes);
-        NodeFaults.powerOff(cluster.getAllNodes().stream()
-                .filter(node -> node.getId() != 1)
-                .toList());
+        NodeFaults.powerOff(
+                cluster.getAllNodes().stream().filter(node -> node.getId() != 1).toList());
         replaceDisks(oldNodes, oldDisks);
         cluster.getNode(2).replaceDisk(coordinatorDisk);
         cluster.getNetwork().unblockAllLinks();

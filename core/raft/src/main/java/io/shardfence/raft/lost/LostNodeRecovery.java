@@ -102,7 +102,8 @@ public final class LostNodeRecovery {
                 }
             }
             case ORDER -> raftHost.continueGroup(message.getOrder());
-            case ABANDONED_SHARDS -> abandonShards.accept(message.getAbandonedShards().getShardsList());
+            case ABANDONED_SHARDS ->
+                abandonShards.accept(message.getAbandonedShards().getShardsList());
             case BODY_NOT_SET -> {}
         }
     }

@@ -248,7 +248,9 @@ final class RecoveryRun {
                     "the coordinators have lost their log or a part of it, so the recovery is incomplete; keep the lost nodes"
                             + " stopped, run `shardfence recover --coordinators`, and then this command again");
         }
-        List<String> lostShards = listShardsWithoutSurvivor(plans).stream().map(Groups::formatName).toList();
+        List<String> lostShards = listShardsWithoutSurvivor(plans).stream()
+                .map(Groups::formatName)
+                .toList();
         if (!lostShards.isEmpty()) {
             problems.add(
                     "no replica of " + String.join(", ", lostShards)

@@ -131,7 +131,12 @@ public final class ServerNode implements Endpoint {
                 coordinatorLinks::listCoordinators,
                 false);
         lostNodeRecovery = new LostNodeRecovery(
-                env, raftHost, markerKeeper::isParked, this::getTopology, shardMessages::describeShardState, shards -> {});
+                env,
+                raftHost,
+                markerKeeper::isParked,
+                this::getTopology,
+                shardMessages::describeShardState,
+                shards -> {});
     }
 
     /** It must precede {@link #start}. */

@@ -1,0 +1,68 @@
+package io.shardfence.simulator;
+
+import static io.shardfence.simulator.LostNodesScript.KEY_COUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardfence.fakes.FakeDisk;
+import io.shardfence.fakes.KnownBugs;
+import io.shardfence.protocol.Positions;
+import io.shardfence.simulator.cluster.ClusterShape;
+import io.shardfence.simulator.cluster.SimulatedNode;
+import io.shardfence.simulator.fault.NodeFaults;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A range leaves shard 0, takes writes and returns. The shard then goes on from disks that precede both moves, and so matches the map. */
+class ReturnedRangeTest extends OutageScenario {
+    private static final List<Integer> MOVED_KEYS = IntStream.range(0, KEY_COUNT)
+            .filter(key -> Positions.hashKey(LostNodesScript.createKey(key)) >>> 62 == 0)
+            .boxed()
+            .toList();
+
+    @Test
+    void rangeIsRefusedAfterAStartOfAllServersOnOldDisks() {
+        startCluster(ClusterShape.createStopped(6, 2, 4, 2, 4));
+        cluster.getScheduler().runFor(5_000);
+        List<FakeDisk> oldDisks = script.copyServerDisks();
+        long lastValue = moveRangeAwayAndBack();
+
+        script.startServersOnDisks(oldDisks);
+
+        expectOutdatedRows(lastValue);
+    }
+
+    @Test
+    void rangeIsRefusedByASurvivorThatHasMissedARecoveryOfTheCoordinators() {
+        startCluster(ClusterShape.createStopped(6, 2, 4, 1, 4));
+        cluster.getScheduler().runFor(5_000);
+        List<SimulatedNode> replicas = listReplicas(0);
+        NodeFaults.powerOff(replicas.subList(2, 3));
+        long lastValue = moveRangeAwayAndBack();
+        getNodes(1, 2, 3).forEach(node -> node.replaceDisk(new FakeDisk(cluster.getScheduler())));
+        script.restartNodes(getNodes(1, 2, 3));
+        assertThat(recoverCoordinators(false).hasRecoverCoordinators()).isTrue();
+
+        recoverFromSurvivors(replicas.subList(2, 3), replicas.subList(0, 2), false);
+
+        expectOutdatedRows(lastValue);
+    }
+
+    /** Returns the last value from before the moves. */
+    private long moveRangeAwayAndBack() {
+        long lastValue = script.getLastValue();
+        moveRange("first", "0%..25%", 1);
+        MOVED_KEYS.forEach(key -> script.writeKey(key, TIMEOUT_MS));
+        cluster.getScheduler().runFor(5_000);
+        moveRange("second", "0%..25%", 0);
+        return lastValue;
+    }
+
+    private void expectOutdatedRows(long lastValue) {
+        List<Integer> outdatedKeys = script.readValues().entrySet().stream()
+                .filter(row -> MOVED_KEYS.contains(row.getKey()) && row.getValue() <= lastValue)
+                .map(row -> row.getKey())
+                .toList();
+        KnownBugs.expectFailure("arrivals-5", () -> assertThat(outdatedKeys).isEmpty());
+    }
+}
