@@ -11,10 +11,13 @@ byte maxCrashes = 0;
 byte volumeCount = 4;
 /* Every volume comes back, instead of those of some servers. */
 bool restoresAll = false;
+/* After the restore all nodes lose power once, and the volume of server 0 may come back a second time. */
+bool failsAfterRestore = false;
 
 mtype = {
-  HistoryKeepsItsWrites, EarlierWriteSurvives, OnlyCommandDiscardsWrites, OneHistoryIsVerified, VolumeAwaitsCommand,
-  RestoredMajorityServes, CrashedNodeServes, ResumedSiteServes, OldDiskCatchesUp, ColdStartReleasesServer /* reachability goals */
+  HistoryKeepsItsWrites, EarlierWriteSurvives, OnlyCommandDiscardsWrites, OneHistoryIsVerified, VolumeAwaitsCommand, RestoreOutlastsPowerCut,
+  RestoredMajorityServes, CrashedNodeServes, ResumedSiteServes, OldDiskCatchesUp, ColdStartReleasesServer,
+  LateVolumeJoinsAtColdStart /* reachability goals */
 };
 mtype = {
   marker_is_ignored,            /* a node that starts with a marker joins its groups at once */
@@ -23,6 +26,8 @@ mtype = {
   rebuilding_volume_counts,     /* a replica without state counts towards the restored majority */
   unverified_leader_releases,   /* a leader decides on markers before it is verified */
   restore_beside_verified_node, /* the command does not look for a process of the old history */
+  marker_awaits_late_node,      /* a restored node keeps its marker while a peer has not joined the new history */
+  coordinator_clears_first,     /* a restored coordinator deletes its marker before the servers have followed it */
   released_marker_stays         /* an old disk that rejoins its history still passes for a volume snapshot */
 };
 
@@ -63,7 +68,9 @@ byte window = BEFORE, marked, unconfirmed;
 bool isResumed;
 
 byte acknowledged[2], crashCount;
-bool hasRestoreCommand, hasLaterLeader;
+bool hasRestoreCommand, hasLaterLeader, isRestoredAgain;
+/* The power cut came when only a server that had missed the restore still had its marker. */
+bool isCutBeforeLateJoin;
 
 #define ACTION(guard, effect) d_step { (guard) -> effect; verifyNodes() }
 #define isServer(node) ((node) != COORDINATOR)
@@ -94,6 +101,7 @@ inline Read(node) {
   markGoal(CrashedNodeServes, crashCount > 0 && window == READY && marker[node] == SNAPSHOT && CONTAINS(rejoinedNodes, node));
   markGoal(ResumedSiteServes, isResumed);
   markGoal(OldDiskCatchesUp, history[node] == PARENT && CONTAINS(restoredNodes, node) && window == CLOSED);
+  markGoal(LateVolumeJoinsAtColdStart, isCutBeforeLateJoin);
   visible = 0
 }
 
@@ -140,6 +148,12 @@ inline CloseWindow() {
   window = CLOSED
 }
 
+#define awaitsLateNode(node) \
+  (HAS_RACE(marker_awaits_late_node) && isServer(node) && history[node] == CHILD && \
+   (history[NEXT(node)] == PARENT || history[PREVIOUS(node)] == PARENT))
+#define awaitsWitnesses(node) \
+  (!isServer(node) && history[node] == CHILD && !HAS_RACE(coordinator_clears_first) && !(hasQuorumOf(0) || hasQuorumOf(1) || hasQuorumOf(2)))
+
 inline DeleteMarker(node) {
   printf("STEP DeleteMarker node=%d\n", node);
   marker[node] = NO_MARKER
@@ -166,6 +180,11 @@ inline StopProcess(node) {
 
 inline CutPower() {
   printf("STEP CutPower\n");
+  /* Otherwise no server could ever adopt the new history. */
+  check(RestoreOutlastsPowerCut, history[COORDINATOR] == PARENT || marker[COORDINATOR] == SNAPSHOT || isRestoredAgain ||
+                                 history[0] + history[1] + history[2] >= 2 * CHILD);
+  isCutBeforeLateJoin = history[0] == CHILD && history[1] == CHILD && history[2] == PARENT &&
+                        marker[0] == NO_MARKER && marker[1] == NO_MARKER && marker[COORDINATOR] == NO_MARKER;
   crashCount++;
   FOR_EACH(index, NODE_COUNT) { crash(index) }
   index = 0
@@ -188,6 +207,20 @@ inline RestoreVolume(node) {
   marker[node] = (CONTAINS(volumeIsMarked, node) -> SNAPSHOT : NO_MARKER)
 }
 
+/* The search leaves out the moment between a restored replica's recovery and the logged deletion of its marker, which the race prolongs. */
+#define canRestoreAgain(node) \
+  (failsAfterRestore && !isRestoredAgain && history[node] == CHILD && phase[node] == RECOVERED && \
+   (!CONTAINS(unconfirmed, node) || awaitsLateNode(node)))
+
+inline RestoreVolumeAgain(node) {
+  printf("STEP RestoreVolumeAgain node=%d\n", node);
+  crash(node);
+  isRestoredAgain = true;
+  history[node] = PARENT;
+  writes[node] = volumeWrites[node];
+  marker[node] = SNAPSHOT
+}
+
 inline StartLaterCoordinators() {
   printf("STEP StartLaterCoordinators\n");
   hasLaterLeader = true
@@ -201,7 +234,14 @@ inline StartLaterCoordinators() {
 
 inline Start(node) {
   printf("STEP Start node=%d\n", node);
-  phase[node] = (marker[node] == OUTDATED -> OLD : (marker[node] == NO_MARKER || HAS_RACE(marker_is_ignored) -> UNPROVED : PARKED))
+  phase[node] = (marker[node] == OUTDATED -> OLD : (marker[node] == NO_MARKER || HAS_RACE(marker_is_ignored) -> UNPROVED : PARKED));
+  if
+  :: !isServer(node) && phase[node] == PARKED && history[node] == CHILD ->
+     /* Its marker has the accepted restore. */
+     phase[node] = RESTORED;
+     verified = verified | BIT(node)
+  :: else
+  fi
 }
 
 #define runsUnmarked(node) (isRunning(node) && history[node] == PARENT && marker[node] != SNAPSHOT)
@@ -236,6 +276,10 @@ inline ReceiveLaterVerdict(node) {
   check(VolumeAwaitsCommand, runsUnmarked(NEXT(node)) && runsUnmarked(PREVIOUS(node)));
   release(node, true)
 }
+
+/* The node remembers what its peers have announced, so they need not run any more. */
+#define hasChildMajorities(node) (history[NEXT(node)] == CHILD && history[PREVIOUS(node)] == CHILD)
+#define mayAdoptChild(node) (history[COORDINATOR] == CHILD && (CONTAINS(verified, COORDINATOR) || hasChildMajorities(node)))
 
 inline AdoptChild(node) {
   printf("STEP AdoptChild node=%d\n", node);
@@ -326,7 +370,7 @@ inline ResumeHistory() {
 #define NODE_ACTIONS(node) \
   :: ACTION(window == MARKING && isLed(node) && phase[node] == RECOVERED && marker[node] == NO_MARKER, WriteMarker(node)) \
   :: ACTION(isNextSnapshot(node), TakeSnapshot(node, false)) \
-  :: ACTION(window == CLOSED && isLed(node) && phase[node] == RECOVERED && marker[node] != NO_MARKER, DeleteMarker(node)) \
+  :: ACTION(window == CLOSED && isLed(node) && phase[node] == RECOVERED && marker[node] != NO_MARKER && !awaitsLateNode(node) && !awaitsWitnesses(node), DeleteMarker(node)) \
   :: ACTION(window == CLOSED && isLed(node) && marker[node] == NO_MARKER && CONTAINS(unconfirmed, node), ConfirmDeletion(node)) \
   :: ACTION(canRestoreVolume(node), RestoreVolume(node)) \
   :: ACTION(canStart(node), Start(node)) \
@@ -335,13 +379,13 @@ inline ResumeHistory() {
 #define SERVER_ACTIONS(node) \
   NODE_ACTIONS(node) \
   :: ACTION(canServe(node), Read(node)) \
-  :: ACTION(canServe(node) && (acknowledged[history[node]] & nextWrite) == 0, Write(node)) \
-  :: ACTION(restoresAll && isNextSnapshot(node) && volumeLacksState == 0, TakeSnapshot(node, true)) \
+  :: ACTION(canServe(node) && (acknowledged[history[node]] & nextWrite) == 0 && !(failsAfterRestore && window == MARKING), Write(node)) \
+  :: ACTION(restoresAll && !failsAfterRestore && isNextSnapshot(node) && volumeLacksState == 0, TakeSnapshot(node, true)) \
   :: ACTION(crashCount < maxCrashes && node == 0 && window != BEFORE && phase[node] != DOWN, Crash(node)) \
   :: ACTION(restoresAll && node == 0 && CONTAINS(verified & restoredNodes & rejoinedNodes, node), StopProcess(node)) \
   :: ACTION(phase[node] == PARKED && mayDecide(node), ReceiveVerdict(node)) \
   :: ACTION(phase[node] == PARKED && history[node] == PARENT && hasLaterLeader && (hasRunningMajority(node) || HAS_RACE(unverified_leader_releases)), ReceiveLaterVerdict(node)) \
-  :: ACTION(phase[node] == PARKED && history[node] == PARENT && history[COORDINATOR] == CHILD && CONTAINS(verified, COORDINATOR), AdoptChild(node))
+  :: ACTION(phase[node] == PARKED && history[node] == PARENT && mayAdoptChild(node), AdoptChild(node))
 
 byte index, visible;
 bool isPureRestore = true;
@@ -353,10 +397,12 @@ proctype Cluster() {
   SERVER_ACTIONS(2)
   NODE_ACTIONS(COORDINATOR)
   :: ACTION(window == BEFORE && hasLeader && acknowledged[PARENT] != 0, OpenWindow())
-  :: ACTION(window == MARKING && hasLeader && CONTAINS(marked, COORDINATOR) && COUNT(marked & ALL_SERVERS) >= 2, MarkReady())
+  :: ACTION(window == MARKING && hasLeader && CONTAINS(marked, COORDINATOR) && COUNT(marked & ALL_SERVERS) >= (failsAfterRestore -> 3 : 2), MarkReady())
   :: ACTION(window == READY && hasLeader && hasVolume == BIT(volumeCount) - 1, CloseWindow())
   :: ACTION(!restoresAll && crashCount < maxCrashes && window != BEFORE, CutPower())
-  :: ACTION(restoresAll && restoredNodes != 0 && !hasLaterLeader, StartLaterCoordinators())
+  :: ACTION(failsAfterRestore && crashCount == 0 && history[COORDINATOR] == CHILD, CutPower())
+  :: ACTION(canRestoreAgain(0), RestoreVolumeAgain(0))
+  :: ACTION(restoresAll && !failsAfterRestore && restoredNodes != 0 && !hasLaterLeader, StartLaterCoordinators())
   :: ACTION(restoresAll && CONTAINS(restoredNodes, COORDINATOR) && canBeginHistory, RestoreVolumes())
   :: ACTION(HAS_RACE(automatic_new_history) && canBeginHistory, BeginHistoryAutomatically())
   :: ACTION(!restoresAll && !isResumed && window != BEFORE && verified == 0 && phase[COORDINATOR] != DOWN, ResumeHistory())

@@ -140,6 +140,7 @@ enum Bounds {
             "earlyNodes = 3; campaigners = 5; maxLostElections = 1; trustsDisks = true"),
     EVICTED_BRANCHES(Specification.BRANCHES_WITH_THREE_NODES, "earlyNodes = 3; campaigners = 5; evictsBranches = true"),
     ALL_VOLUMES(Specification.VOLUMES, "restoresAll = true"),
+    FAULTS_AFTER_RESTORE(Specification.VOLUMES, "restoresAll = true; failsAfterRestore = true"),
     SERVER_VOLUMES(Specification.VOLUMES, "restoresAll = false"),
     CRASH_IN_WINDOW(Specification.VOLUMES, "maxCrashes = 1; volumeCount = 1"),
     LOST_NODES(Specification.LOST_NODES, "hasWitnesses = false"),

@@ -50,6 +50,7 @@ enum Goal {
     NEW_SHARD_FORMS(Bounds.SECOND_BOOTSTRAP, "NewShardForms"),
     FORMER_MEMBER_CATCHES_UP(Bounds.MISSING_MOUNTS, "FormerMemberCatchesUp"),
     RESTORED_MAJORITY_SERVES(Bounds.ALL_VOLUMES, "RestoredMajorityServes"),
+    LATE_VOLUME_JOINS_AT_COLD_START(Bounds.FAULTS_AFTER_RESTORE, "LateVolumeJoinsAtColdStart"),
     OLD_DISK_CATCHES_UP(Bounds.SERVER_VOLUMES, "OldDiskCatchesUp"),
     CRASHED_NODE_SERVES(Bounds.CRASH_IN_WINDOW, "CrashedNodeServes"),
     COLD_START_RELEASES_SERVER(Bounds.CRASH_IN_WINDOW, "ColdStartReleasesServer"),

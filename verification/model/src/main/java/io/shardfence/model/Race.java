@@ -581,6 +581,14 @@ public enum Race implements KnownRace {
             Bounds.ALL_VOLUMES,
             "OneHistoryIsVerified",
             "A restore of volumes ignores a running node of the old history."),
+    MARKER_AWAITS_LATE_NODE(
+            Bounds.FAULTS_AFTER_RESTORE,
+            "HistoryKeepsItsWrites",
+            "A restored node keeps its marker while a peer has not joined the new history."),
+    COORDINATOR_CLEARS_FIRST(
+            Bounds.FAULTS_AFTER_RESTORE,
+            "RestoreOutlastsPowerCut",
+            "A restored coordinator deletes its marker before the servers have joined its history."),
     RELEASED_MARKER_STAYS(
             Bounds.ALL_VOLUMES,
             "VolumeAwaitsCommand",

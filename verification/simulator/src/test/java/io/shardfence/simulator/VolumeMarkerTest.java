@@ -10,7 +10,6 @@ import io.shardfence.client.DataResult;
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeDisk;
 import io.shardfence.fakes.FakeNetwork;
-import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.Histories;
 import io.shardfence.protocol.Users;
@@ -158,7 +157,7 @@ class VolumeMarkerTest {
         assertThat(readValue()).contains("after");
     }
 
-    /** After 1 s the markers are deleted, but the late node is not revoked yet, so its peers and it wait for each other. */
+    /** After 1 s the markers are deleted, but the late node is not revoked yet, so its peers need its answers. */
     @ParameterizedTest
     @CsvSource({"0, 0, false", "0, 1000, true", "0, 3000, false", "3, 0, false", "3, 1000, true", "3, 3000, false"})
     void nodeThatMissedTheRestoreJoinsAtAColdStart(int lateIndex, long uptimeMs, boolean repeatsCommand) {
@@ -177,10 +176,7 @@ class VolumeMarkerTest {
     void powerCutBeforeTheLateNodeIsRevokedNeedsNoCommand(int lateIndex) {
         cutPowerAfterRestore(lateIndex, 1_000);
 
-        Optional<String> value = readValue();
-
-        assertThat(value).isIn(Optional.empty(), Optional.of("before"));
-        KnownBugs.expectFailure("known-35", () -> assertThat(value).contains("before"));
+        assertThat(readValue()).contains("before");
     }
 
     @Test

@@ -18,6 +18,7 @@ import io.shardfence.protocol.wire.VolumeMarker;
 import io.shardfence.protocol.wire.VolumeMessage;
 import io.shardfence.protocol.wire.WindowNotice;
 import io.shardfence.raft.DiskTrust;
+import io.shardfence.raft.Quorums;
 import io.shardfence.raft.host.RaftHost;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -146,7 +148,8 @@ public final class MarkerKeeper {
 
     /**
      * Follows a coordinator into the history that a restore of this volume has begun. A coordinator's log has that restore once it is
-     * verified. A coordinator that has accepted the restore cannot wait for that, because the log needs its vote.
+     * verified. A coordinator that has accepted the restore cannot wait for that, because the log needs its vote. Nor can a node that
+     * has missed the restore and starts in a cold start, because the verification needs its answers to its peers' recoveries.
      */
     public void onHistoryStatus(int peer, HistoryStatus status) {
         ClusterHistory child = status.getHistory();
@@ -158,9 +161,23 @@ public final class MarkerKeeper {
         if ((isAccepted && isCoordinator)
                 || ((isAccepted || isOwnWindow)
                         && status.getVerified()
-                        && coordinators.get().contains(peer))) {
+                        && coordinators.get().contains(peer))
+                || (isOwnWindow && hasChildMajorities(child))) {
             adoptHistory(child);
         }
+    }
+
+    /**
+     * Returns whether majorities of the coordinators and of a witness shard have announced {@code child}. Another restore of these
+     * snapshots needs a majority of each group in the parent history, so following them spoils none. One shard suffices, because a
+     * parked server hears only from the replicas of its own shards.
+     */
+    private boolean hasChildMajorities(ClusterHistory child) {
+        Topology own = topology.get();
+        IntPredicate isInChild = node -> history.getPeerStatus(node).getHistory().getId() == child.getId();
+        return Quorums.hasQuorum(Topologies.listStartedCoordinators(own), isInChild)
+                && own.getWitnessShardsList().stream()
+                        .anyMatch(shard -> Quorums.hasQuorum(Topologies.listReplicas(own, shard), isInChild));
     }
 
     /** Moves this node, which has a marker, to {@code child}. */
@@ -194,7 +211,7 @@ public final class MarkerKeeper {
     }
 
     private void onNotice(int leader, WindowNotice notice) {
-        if (isParked() || isRecovering || awaitsAcceptedRestore()) {
+        if (isParked() || isRecovering || awaitsAcceptedRestore() || (notice.getAwaitsWitnesses() && isVerifiedByMarker())) {
             return;
         }
         long ownWindowId = marker == null ? 0 : marker.getWindowId();
@@ -212,6 +229,18 @@ public final class MarkerKeeper {
                 sendReport(leader, 0);
             });
         }
+    }
+
+    /**
+     * Returns whether the marker would verify this coordinator after a restart. Nothing else would until the witness shards have joined
+     * the restored history, and their servers wait for a verified coordinator. The exception is {@code --unmarked}, after which the
+     * witness shards may have no quorum for a long time.
+     */
+    private boolean isVerifiedByMarker() {
+        return isCoordinator
+                && marker != null
+                && VolumeRestores.getAcceptedHistory(marker).getId() == history.getId()
+                && history.getHistory().getWindowId() != VolumeRestores.UNMARKED_WINDOW_ID;
     }
 
     private VolumeMarker createMarker(long windowId) {
