@@ -6,7 +6,7 @@ A model that read the journal listed them. Another, which wrote none of the chan
 |---|---|---|
 | `volume_restore.py` (known-15) | One read was `UNAVAILABLE` on an overloaded machine, where a stall or an election can outlast the 1.8 s of any read. | The five attempts stay. `ReadsAfterVolumeRestoreTest` allows one attempt in simulated time, beside a dead or a late server. 200 seeds passed, so the failure is **not reproduced**. That test also passes if the status hides unavailable shards, so the command's wait still has no test. |
 | `MembershipInvariant` | The test was wrong: after a rollback it compared with a topology older than the servers'. | **Strict again.** It checks such a membership against the proposing leader's topology, instead of skipping it. |
-| `VolumeRestoreRun` | The test was wrong: it omitted the manual's step of restoring the cluster file, on which a sole coordinator depends. | Stays. Clusters with more coordinators still keep the later file. |
+| `VolumeRestoreRun` | The test was wrong: it omitted the manual's step of restoring the cluster file, on which a sole coordinator depends. | **Strict again** for marked volumes, since [volumes-4](volumes-4.md) is fixed. |
 | `TraceConformanceTest` | The model of moves has no step for a load, whose begin restarts a reshard's copies. | **Open.** It needs that step in the model and the translators, which was not attempted. |
 | `RepositoryJobWorkload` | The test was wrong: a job whose secrets every node has lost waits for the repeated command, by design. | Stays. `RepositoryJobTest.newLeaderGetsTheSecretsFromTheServersAndRepeatsNoUpload` repeats no submission, so it covers what the repetition could hide. |
 | `shuffled_recoveries.py` | The test was wrong: it raised a `KeyError` for a node that was still starting. | Stays. A shorter wait would be an assertion on timing. |

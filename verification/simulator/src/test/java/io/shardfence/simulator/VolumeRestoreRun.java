@@ -12,7 +12,6 @@ import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.BackupEvent;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
-import io.shardfence.protocol.wire.ClusterSpec;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.Hold;
 import io.shardfence.protocol.wire.JobQuery;
@@ -169,7 +168,6 @@ final class VolumeRestoreRun {
     }
 
     private void restoreMarkedVolumes(Map<SimulatedNode, FakeDisk> disks, long[] promisedFloors) {
-        ClusterSpec earlierFile = cluster.getClusterFile();
         List<SimulatedNode> laterNodes = new ArrayList<>();
         for (int count = random.nextInt(3); count > 0; count--) {
             NodeInfo info = ClusterShape.createNode(
@@ -186,11 +184,6 @@ final class VolumeRestoreRun {
         client.process().crash();
         cluster.getAllNodes().forEach(node -> node.getProcess().crash());
         disks.forEach(SimulatedNode::replaceDisk);
-        // The manual restores the cluster file too. Only a sole coordinator depends on that: after a restart it waits
-        // for each one in the file.
-        if (cluster.getShape().coordinatorCount() == 1) {
-            cluster.setClusterFile(earlierFile);
-        }
         scheduler.runFor(10_000);
 
         List<SimulatedNode> order = new ArrayList<>(disks.keySet());
