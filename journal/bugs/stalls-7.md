@@ -43,10 +43,18 @@ A and B start on the same bytes in both runs, so they act alike. If they resume 
 Only a node outside the group could tell the runs apart, and only if it durably learns of A's absence before w is acknowledged. Every write beside a slow replica would then need the coordinators, and every stop beside a slow coordinator would need a shard,
 whereas each works today with its own quorum alone. On three machines even that fails, by the next proof.
 
+**A crash soon after a silent death.** C has been silent, but is not revoked yet, at time t.
+
+1. In run 1, C has lost power. B loses power at t, and starts again.
+2. In run 2, C was only cut off. At t it returns and A is cut off. B and C acknowledge w, both lose power, and B starts on its disk from t.
+
+A and B cannot tell the runs apart, so they must wait. No timeout closes that window, because both failures can come at once. A shorter one narrows it, but then a voter that was only paused
+can no longer replace a dead leader (`RestartBesideDeadVoterTest.voterThatWasPausedForAMinuteStillReplacesADeadLeader`). The 2 minutes are [a judgement](../decisions/restart-beside-dead-voter.md#when-to-revoke) between those two outages.
+
 **Clean shutdown of three machines,** each with a coordinator and a server. In run 1, all are shut down at t. In run 2 the same happens, and machines B and C then start without A. If any two machines resume, these do, and they acknowledge w.
 Then both stop, and machine B gets its disks from t, which is one wrong disk in each group. No node that returns differs between the runs. So of the three pairs, at most one may resume.
 
 **A coordinator that was revoked,** because it stopped well before the others. Say that was B, so A and C may each recover from the other alone, which keeps them available after a crash. If A and B could resume and acknowledge w,
 an old disk of A could later recover from C, and lose w. A and B cannot rule that out, because C may have crashed with its proof. Making each use of a proof ask a shard is the regression in the table.
 
-Five coordinators resume without one of them in all three cases.
+Five coordinators resume without one of them in all these cases. `TwoOfThreeWaitTest` shows the waits after a silent death and on three machines, and that the third node's return ends them without a loss.

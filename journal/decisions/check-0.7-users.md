@@ -40,6 +40,19 @@ Row operations that waited on an outdated node while it rejoined were not applie
 - An outdated node serves a removed user the rows that it can reach, and its own routes, such as `POST /v1/recover`. A node that was cut off while it ran learns of the removal only from the coordinators.
 - Not run: rotation at full load or on many machines, a partition that leaves some links up, and a CA of the operator's own.
 
+## No node can refuse a removal that it has missed
+
+Rows are served without the coordinators, and no promise rests on a clock. Let N be a node, or a set of nodes with a shard's quorum, that is cut off from the others from time t on.
+
+1. In run 1 nobody changes the users. N must accept user U, for however long the partition lasts.
+2. In run 2 an operator removes U after t.
+
+N has the same disk and receives the same messages in both, so it accepts U in run 2. An empty node has such a twin too: the first start of a new cluster, in which `status` must accept the credential files to name the missing nodes.
+What remains to choose is the command's reply. It could wait for every node, but then one dead server would keep it from ever succeeding, and N would still serve U. It names N instead.
+A lease on the users would bound the time, at the price of every login during an outage of the coordinators.
+
+`UserTableKeeperTest.nodeWithoutALeaderLearnsARemovalFromAServerLongAfterItsStart` shows run 1, and that one informed server ends run 2.
+
 ## Changed tests
 
 | Test | Verdict |

@@ -49,3 +49,8 @@ Not tested: TLS, a full disk in the window, hundreds of servers, and snapshots o
 
 `guarantees/volume_restore.py` failed once in a full test run that overloaded the machine. The command had exited 0, and then reads of the two shards with three restored replicas returned `UNAVAILABLE` ("no reachable leader").
 A RESP request waits 1.8 s, and the case reads once, so an election after the third replica's return would explain it. A lasting outage is not ruled out. Eight more restores of that case passed, and the case now makes up to five attempts of a read that is `UNAVAILABLE`, so it still fails on a lasting outage and on the first wrong value.
+
+Before 0.8.0, a model tried again with single reads. It ran 200 simulated restores with writes and pauses between the snapshots, in half of which a third replica started up to 1.5 s after the reply, and eight on real processes of 0.7.0 and 0.8.0 on a busy machine. No read failed, so the cause remains unknown.
+
+No wait of the command can exclude the symptom. Take any run in which it exits 0, and continue it in two ways: in one, the servers stall for 2 s just after their last message to it. The command exits 0 in both, and in that one a RESP read fails after its 1.8 s.
+The manual therefore says what exit code 0 means.

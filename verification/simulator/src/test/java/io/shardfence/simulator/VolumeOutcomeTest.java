@@ -201,7 +201,7 @@ class VolumeOutcomeTest {
                 .isEqualTo(OUTCOME_STATUS_REJECTED);
     }
 
-    /** The disks equal those of a shard whose two replicas have come back old, where the later value is the right one. */
+    /** {@link UnmarkedVolumeAmbiguityTest} shows why no fix covers every such restore. */
     @Test
     void unrestoredServerServesNoDiscardedRowBesideUnmarkedVolumes() {
         takeSnapshots("night", false);
