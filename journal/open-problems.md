@@ -34,7 +34,6 @@ Figures are of 0.7.0 or its development builds, unless they name another version
 | Loads | `import` and `restore DIR` need their command until the end. Each segment of an import fails its shard's open watches. |
 | Repair | Above a mean of 12 copysets a server, a repair copies up to 1.5 times the lost replicas. |
 | Upgrades | The first start after 0.6.2 needs up to 32 MiB for a copy of the newest log segment, and its warning understates that. |
-| Volumes | Seen once under overload: reads were `UNAVAILABLE` [just after](decisions/check-0.7-volumes.md#unexplained) `restore --volumes` had exited 0. A sole coordinator that is restored with a cluster file which names a later one waits for that one. |
 | Coordinators | Empty coordinators lose settings, outcomes and the audit log. |
 | Holds | A start that will be refused can log a problem of a snapshot window. |
 | Upgrades | `scripts/test-upgrade` [missed three of four](decisions/check-0.8-upgrade.md) planted missing gates, and CI does not run it. |
@@ -47,8 +46,6 @@ Figures are of 0.7.0 or its development builds, unless they name another version
 | RESP | At twice the sustainable rate, 12% of the writes on an overloaded machine ended `UNKNOWN`. |
 | Prune | One server deletes the files, and the job shows no progress while the servers read. A schedule reads an older kept backup again only when it deletes the one before it. Files of interrupted uploads stay while their layer is needed. |
 | Backup | A cut needs all shards within one pause. With 10,000 shards on one overloaded machine, 7 of 8 default backups got theirs, and up to 2.4% of the RESP writes timed out meanwhile. The eighth exited 75. |
-| Users | A node that has missed a removal, or is empty, serves that credential the rows that it can reach, and its own routes, until it hears of the change. |
-| Recovery | A group of three still [waits](../docs/internals/recovery.md) if a second replica crashes within 2 minutes of a silent death, or if one of three machines that each run a coordinator and a server stays off after all stopped. |
 | Store | A long reader pins other ranges too if its changed rows do not fit twice. Opening a rebuilt replica scans metadata on the event loop. An ingestion waits for a compaction. Some aborts are followed by 300 MiB of compaction. At 40,000 table files, each flush and each ingestion of a moved chunk takes [50 to 100 ms](decisions/dense-servers.md). |
 | Splits | A shard visits each of its occupied chunks in one turn, and a backup or a change of settings during a split [bypasses its pacing](bugs/split-stall.md). The mean chunk stays between 48 and 96 MiB. The reads that measure the halves go on under a hold. |
 | Backup | One write took 400 ms during `backup --output` at 400 shards; the cause is unknown. |

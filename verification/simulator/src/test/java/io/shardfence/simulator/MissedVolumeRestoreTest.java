@@ -23,9 +23,10 @@ class MissedVolumeRestoreTest extends OutageScenario {
     private final Map<SimulatedNode, FakeDisk> snapshots = new LinkedHashMap<>();
 
     static Stream<Arguments> streamPowerCuts() {
-        return Stream.of(3, 6).flatMap(serverCount -> Stream.of(List.of(1), List.of(4), List.of(3, 6))
-                .flatMap(lateIds -> Stream.of(100, 1_000)
-                        .map(uptimeMs -> Arguments.of(serverCount, lateIds, uptimeMs))));
+        return Stream.of(3, 6)
+                .flatMap(serverCount -> Stream.of(List.of(1), List.of(4), List.of(3, 6))
+                        .flatMap(lateIds ->
+                                Stream.of(100, 1_000).map(uptimeMs -> Arguments.of(serverCount, lateIds, uptimeMs))));
     }
 
     @ParameterizedTest(name = "{0} servers, late nodes {1}, power cut after {2} ms")
@@ -52,10 +53,12 @@ class MissedVolumeRestoreTest extends OutageScenario {
     void powerCutAsTheCoordinatorsDeleteTheirMarkersNeedsNoCommand(long seed, int deletedCount) {
         takeSnapshots(seed, 3 + (int) (seed % 4));
         restoreWithout(seed % 3 == 0 ? List.of(1, 4) : List.of(1));
-        script.simulation.waitUntil("the markers are deleted", () -> getNodes(2, 3).stream()
-                        .filter(node -> node.getDisk().getMarker() == null)
-                        .count()
-                >= deletedCount);
+        script.simulation.waitUntil(
+                "the markers are deleted",
+                () -> getNodes(2, 3).stream()
+                                .filter(node -> node.getDisk().getMarker() == null)
+                                .count()
+                        >= deletedCount);
 
         script.restartNodes(cluster.getAllNodes());
 
@@ -79,7 +82,8 @@ class MissedVolumeRestoreTest extends OutageScenario {
         cluster.getScheduler().runFor(TIMEOUT_MS);
 
         long childId = omitted.get(0).getHistory().getId();
-        assertThat(restored).allMatch(node -> node.isParked() && node.getHistory().getId() != childId);
+        assertThat(restored)
+                .allMatch(node -> node.isParked() && node.getHistory().getId() != childId);
     }
 
     /** Only server 5 still has the writes. If server 4 had kept its marker for the late one, those two would form a majority. */

@@ -37,7 +37,9 @@ class UnmarkedVolumeAmbiguityTest {
 
         assertThat(fault.lostWriteCount()).as("promise 9").isZero();
         assertThat(restore.messages()).hasSizeGreaterThan(1_000).isEqualTo(fault.messages());
-        assertThat(restore.lostWriteCount()).as("the later writes that the restore has discarded").isZero();
+        assertThat(restore.lostWriteCount())
+                .as("the later writes that the restore has discarded")
+                .isZero();
     }
 
     /** The nodes {@code replacedIds} start on their snapshots, and the others on their present disks. */
@@ -62,8 +64,8 @@ class UnmarkedVolumeAmbiguityTest {
         }
         List<SentMessage> messages = new ArrayList<>();
         cluster.getNetwork()
-                .addFilter((sender, receiver, lane, envelope) -> messages.add(
-                        new SentMessage(cluster.getScheduler().getNowMs(), sender, receiver, envelope)));
+                .addFilter((sender, receiver, lane, envelope) ->
+                        messages.add(new SentMessage(cluster.getScheduler().getNowMs(), sender, receiver, envelope)));
         nodes.forEach(SimulatedNode::start);
         cluster.getScheduler().runFor(10_000);
 

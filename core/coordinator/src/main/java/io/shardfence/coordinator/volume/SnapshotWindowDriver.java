@@ -314,9 +314,12 @@ public final class SnapshotWindowDriver {
     }
 
     private void sendNotice(int node, WindowNotice sent) {
-        boolean awaitsWitnesses = !context.isLeadershipWitnessed() && !context.state().isRolledBack();
+        boolean awaitsWitnesses =
+                !context.isLeadershipWitnessed() && !context.state().isRolledBack();
         MarkerKeeper.sendMessage(
-                context.env(), node, VolumeMessage.newBuilder().setNotice(sent.toBuilder().setAwaitsWitnesses(awaitsWitnesses)));
+                context.env(),
+                node,
+                VolumeMessage.newBuilder().setNotice(sent.toBuilder().setAwaitsWitnesses(awaitsWitnesses)));
     }
 
     /** Passes the reply through the driver. A stop for volume snapshots always waits for the cleanup first. */

@@ -174,7 +174,8 @@ public final class MarkerKeeper {
      */
     private boolean hasChildMajorities(ClusterHistory child) {
         Topology own = topology.get();
-        IntPredicate isInChild = node -> history.getPeerStatus(node).getHistory().getId() == child.getId();
+        IntPredicate isInChild =
+                node -> history.getPeerStatus(node).getHistory().getId() == child.getId();
         return Quorums.hasQuorum(Topologies.listStartedCoordinators(own), isInChild)
                 && own.getWitnessShardsList().stream()
                         .anyMatch(shard -> Quorums.hasQuorum(Topologies.listReplicas(own, shard), isInChild));
@@ -211,7 +212,10 @@ public final class MarkerKeeper {
     }
 
     private void onNotice(int leader, WindowNotice notice) {
-        if (isParked() || isRecovering || awaitsAcceptedRestore() || (notice.getAwaitsWitnesses() && isVerifiedByMarker())) {
+        if (isParked()
+                || isRecovering
+                || awaitsAcceptedRestore()
+                || (notice.getAwaitsWitnesses() && isVerifiedByMarker())) {
             return;
         }
         long ownWindowId = marker == null ? 0 : marker.getWindowId();
