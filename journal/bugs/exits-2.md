@@ -1,6 +1,6 @@
 # exits-2: the repetition of a committed restore exited 3 (fixed in 0.8.0)
 
-**Found by** a model [checking the release of pins](../decisions/check-0.8-slow-jobs.md), and the second case by a model reading the code.
+**Found by** a model [checking the release of pins](../decisions/check-0.8-slow-jobs.md), and the second case by a model reading the code for [the test of all commands](../decisions/repeated-commands.md).
 
 **How it showed.** The command of a restore had ended without an outcome, and its job went on. The repetition with the same `--id` exited 3 in two cases:
 

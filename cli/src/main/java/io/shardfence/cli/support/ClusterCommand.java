@@ -1,6 +1,8 @@
 package io.shardfence.cli.support;
 
 import io.shardfence.api.admin.AdminClient;
+import io.shardfence.api.backup.EntryCheck;
+import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.config.ClusterFile;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -39,10 +41,18 @@ public abstract class ClusterCommand extends CliCommand {
     }
 
     /** See {@link LocalCommandAudit}. It does nothing without a cluster file. */
-    protected final void recordLocalCommand(String name, String source, String destination, boolean needsCluster) {
-        if (cluster.isPresent()) {
-            new LocalCommandAudit(this::getClusterFile, this::printNotice, timeout)
-                    .recordCommand(name, source, destination, needsCluster);
+    protected final void recordLocalCommand(String name, String source, String destination, boolean needsCluster)
+            throws InterruptedException {
+        if (!cluster.isPresent()) {
+            return;
+        }
+        boolean isRecorded = new LocalCommandAudit(this::getClusterFile, this::printNotice, timeout)
+                .recordCommand(name, source, destination, needsCluster);
+        if (needsCluster && !isRecorded) {
+            // No coordinator has checked the role, and a writer's import would be refused only after its rows.
+            try (ShardfenceClient client = ShardfenceClient.connect(getClusterFile(), getTimeout())) {
+                EntryCheck.requirePermission(client);
+            }
         }
     }
 

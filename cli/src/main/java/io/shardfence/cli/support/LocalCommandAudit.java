@@ -34,8 +34,11 @@ public record LocalCommandAudit(
         recordCommand(name, source, destination, /* needsCluster= */ false);
     }
 
-    /** Throws if {@code needsCluster}, and the caller's role may not run operator commands, as its last requests would show. */
-    public void recordCommand(String name, String source, String destination, boolean needsCluster) {
+    /**
+     * Returns whether the record is confirmed. Throws if {@code needsCluster}, and the caller's role may not run operator commands, as its last
+     * requests would show.
+     */
+    public boolean recordCommand(String name, String source, String destination, boolean needsCluster) {
         Command command = Command.newBuilder()
                 .setId(CommandIds.generateId(name))
                 .setLocalCommand(LocalCommandRecord.newBuilder()
@@ -54,6 +57,7 @@ public record LocalCommandAudit(
         } else if (outcome.getStatus() != OutcomeStatus.OUTCOME_STATUS_OK) {
             notices.accept("warning: the audit log may lack this " + name + ": " + outcome.getReason());
         }
+        return outcome.getStatus() == OutcomeStatus.OUTCOME_STATUS_OK;
     }
 
     /** While the coordinators are down, each such command waits this long before it begins. */

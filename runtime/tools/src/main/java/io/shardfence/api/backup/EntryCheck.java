@@ -4,8 +4,10 @@ import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.protocol.wire.AppliedEntry;
 import io.shardfence.protocol.wire.CheckEntries;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 
 /**
  * Proves that no shard has lost a log entry that a long command has seen, as a rollback of disks would cause. It needs no coordinator. See
@@ -18,6 +20,19 @@ public final class EntryCheck implements FinalCheck {
     public EntryCheck(ShardfenceClient client) {
         this.client = client;
         client.observeEntries();
+    }
+
+    /**
+     * Throws {@code rejected} if the role of {@code client} may not send the queries of {@link #run}. Any server refuses them, also without a
+     * leader, so other failures are left to the command.
+     */
+    public static void requirePermission(ShardfenceClient client) throws InterruptedException {
+        try {
+            client.checkEntries(0, CheckEntries.getDefaultInstance()).get();
+        } catch (ExecutionException e) {
+            Failures.requirePermittedRole(
+                    String.valueOf(Objects.requireNonNullElse(e.getCause(), e).getMessage()));
+        }
     }
 
     /** Must follow the last result. Throws {@code retryable} unless every shard that has answered confirms its entries. */

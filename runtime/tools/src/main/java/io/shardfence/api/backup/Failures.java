@@ -5,6 +5,7 @@ import io.shardfence.api.data.ShardfenceException;
 import io.shardfence.client.DataResult;
 import io.shardfence.protocol.Disputes;
 import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.Users;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.ResultCode;
@@ -37,13 +38,14 @@ public final class Failures {
         }
     }
 
-    /** Reports a failed request as {@code retryable}, unless its range has lost rows. */
+    /** Reports a failed request as {@code retryable}, unless its range has lost rows or the caller's role may not send it. */
     public static <T> T awaitResult(Future<T> request, String action) throws InterruptedException {
         try {
             return request.get();
         } catch (ExecutionException e) {
             if (e.getCause() instanceof ShardfenceException failure) {
                 requireCompleteRange(String.valueOf(failure.getMessage()));
+                requirePermittedRole(String.valueOf(failure.getMessage()));
             }
             throw createRetryable("cannot " + action + ": " + e.getCause());
         }
@@ -62,6 +64,13 @@ public final class Failures {
     /** No repetition helps before {@code repair accept-loss}. The client's status is UNAVAILABLE, so only {@code reason} shows the cause. */
     private static void requireCompleteRange(String reason) {
         if (reason.contains(Disputes.describeRefusal(ResultCode.RESULT_CODE_INCOMPLETE_RANGE))) {
+            throw createRejected(reason);
+        }
+    }
+
+    /** A user's role never changes, so no repetition helps. */
+    static void requirePermittedRole(String reason) {
+        if (Users.isRoleRefusal(reason)) {
             throw createRejected(reason);
         }
     }
