@@ -33,7 +33,7 @@ final class FailureDomains {
             return List.of();
         }
         return servers.stream()
-                .filter(server -> serverCountsByZone.get(server.zone()) == 1
+                .filter(server -> serverCountsByZone.getOrDefault(server.zone(), 0L) == 1
                         && file.shards().size() > 1
                         && file.shards().stream()
                                 .allMatch(shard -> shard.replicas().contains(server.name())))
