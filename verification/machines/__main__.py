@@ -18,7 +18,7 @@ from argparse import Namespace
 from collections.abc import Callable
 from pathlib import Path
 
-from machines import faults, limits, load, store
+from machines import comparison, cuts, faults, limits, load, store
 from machines.machine import KEY_FILE_NAME, LAYOUT_FILE_NAME, Layout, Machine, sleep_until
 from machines.phases import PHASES, Operator
 from machines.report import print_report
@@ -48,13 +48,13 @@ def prepare_setup(options: Namespace) -> None:
 
 
 def start_machine(machine: Machine, options: Namespace) -> None:
-    """Starts the sampler, the repository and the nodes: a new cluster, or after a power cut the one on the disks."""
+    """Starts the sampler, the repository and the nodes that are not running: a new cluster, or after a power cut the one on the disks."""
     if not machine.find_pid("sample"):
         machine.record_event("machine", role=machine.role, name=machine.node.name if machine.node else machine.host, host=machine.host)
         machine.start_stage("sample")
         if machine.role == "store":
             store.start_store(machine, options.weed)
-    if machine.node and machine.node.name not in options.without:
+    if machine.node and machine.node.name not in options.without and not machine.find_pid("node"):
         is_bootstrap = machine.role == "coordinator" and not machine.node.data_directory.exists()
         machine.record_event("start")
         machine.start_node(*(["--bootstrap"] if is_bootstrap else []))
@@ -79,14 +79,50 @@ def preload_rows(machine: Machine, options: Namespace) -> None:
 
 
 def start_load(machine: Machine, options: Namespace) -> None:
-    """Starts the users' load, which runs until `check`."""
+    """Writes the full chunks, and returns once the users' load has begun. It runs until `check`."""
+    if machine.role == "operator":
+        machine.start_stage("insert")
+        return
     machine.record_event("load", protocol=options.protocol)
-    load.start_loader(machine, options, options.write_rate)
+    load.wait_for_load(machine, load.start_loader(machine, options, options.write_rate, options.full_chunks))
+
+
+def insert_rows(machine: Machine, _: Namespace) -> None:
+    """Records the history for `cuts` in the foreground. `load` runs it."""
+    cuts.run_writers(machine)
 
 
 def check_load(machine: Machine, _: Namespace) -> None:
     """Ends the load, reads back every key that it has used, and checks each loader's history."""
-    print(json.dumps(load.finish_loader(machine)))
+    if machine.role == "operator":
+        machine.end_process("insert")
+    else:
+        print(json.dumps(load.finish_loader(machine)))
+
+
+def check_cuts(machine: Machine, _: Namespace) -> None:
+    """After `check`, exits with 1 unless each backup under load is one instant. None of them must have been pruned."""
+    results = cuts.check_backups(machine)
+    for result in results:
+        machine.record_event("cut", **result)
+        print(json.dumps(result))
+    sys.exit(not results or not all(result["passed"] for result in results))
+
+
+def record_source_rows(machine: Machine, _: Namespace) -> None:
+    """Saves a digest of every row. Run it after `check`, and take the last backup then."""
+    digests = comparison.read_digests(machine)
+    (machine.directory / comparison.DIGESTS_FILE_NAME).write_bytes(b"\n".join(digests))
+    print(f"{len(digests)} rows")
+
+
+def compare_rows(machine: Machine, _: Namespace) -> None:
+    """Exits with 1 unless the cluster has exactly the rows that `digest` saw."""
+    expected = (machine.directory / comparison.DIGESTS_FILE_NAME).read_bytes().splitlines()
+    result = comparison.compare_digests(expected, comparison.read_digests(machine))
+    machine.record_event("comparison", **result)
+    print(json.dumps(result))
+    sys.exit(not result["passed"])
 
 
 def run_phases(machine: Machine, options: Namespace) -> None:
@@ -171,14 +207,19 @@ def parse_options() -> Namespace:
     add_stage("sample", sample_machine, *ALL_ROLES)
     for stage in add_stage("limits", measure_limits, "server", "store"), add_stage("silence", silence_server, "server"):
         stage.add_argument("--start-at", type=float, default=time.time(), metavar="UNIX_SECONDS")
-    for stage in add_stage("preload", preload_rows, "loader"), add_stage("load", start_load, "loader"):
+    for stage in add_stage("preload", preload_rows, "loader"), add_stage("load", start_load, "loader", "operator"):
         stage.add_argument("--rows-mib", type=int, required=True, help="with 0, the load begins at once on new keys")
         stage.add_argument("--value-bytes", type=int, default=1024)
         stage.add_argument("--verify-percent", type=int, default=0, help="of the rows that the load has not used")
         stage.add_argument("--protocol", choices=["java", "resp"], default="java")
         stage.add_argument("--insert-fraction", type=float, default=0.5)
     stage.add_argument("--write-rate", type=int, default=60_000, help="of all loaders")
-    add_stage("check", check_load, "loader")
+    stage.add_argument("--full-chunks", type=int, default=0, help=f"about this many chunks get {load.FULL_CHUNK_MIB} MiB of further rows")
+    add_stage("insert", insert_rows, "operator")
+    add_stage("check", check_load, "loader", "operator")
+    add_stage("cuts", check_cuts, "operator")
+    add_stage("digest", record_source_rows, "loader")
+    add_stage("compare", compare_rows, "loader")
     stage = add_stage("phases", run_phases, "operator")
     stage.add_argument("names", nargs="+", choices=PHASES)
     stage.add_argument("--duration", type=int, default=20, help="the seconds of `stopped`, `stops`, `aborts`, `drains` and `schedule`")

@@ -190,6 +190,9 @@ def print_report(options: Namespace) -> None:
     jobs = [phase for phase in phases if phase.is_job]
     checks = [check["report"]["passed"] for role in ("loader", "operator") for check in results.select_events(role, "check")]
     print(f"{len(phases[0].servers)} servers. {sum(checks)} of {len(checks)} histories passed.")
+    if comparisons := results.select_events("loader", "comparison"):
+        totals = (sum(comparison[name] for comparison in comparisons) for name in ("passed", "row_count"))
+        print("{} of {count} comparisons passed, of {:,} rows in all.".format(*totals, count=len(comparisons)))
     for role in "server", "store":
         print(f"The median {role}'s link and disk carry {phases[0].get_hardware_mib_per_s(role):.0f} MiB/s.")
     header = "Phase | Rows, GiB | Transferred, GiB | Time, s | Limit, s | Servers at work | 50% / 90% / all finished, s"

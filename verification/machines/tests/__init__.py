@@ -1,0 +1,1 @@
+"""Tests of the checks that a run on separate machines adds."""
