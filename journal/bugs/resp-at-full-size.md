@@ -1,6 +1,6 @@
 # resp-at-full-size: one slow router failed and delayed the RESP writes at full size
 
-It was [marker-2](marker-2.md), with a trigger that the fix of [known-2](known-2.md) had widened, and so a regression from 0.7.0. The fix has not run at full size.
+It was [marker-2](marker-2.md), with a trigger that the fix of [known-2](known-2.md) had widened, and so a regression from 0.7.0. With the fix, [a run at full size](../measurements/full-size-release-0.8.0.md#resp) had none of these episodes, but on machines with only 2% of stolen time, and 157 operations still timed out.
 
 **Found by** the run with 400 servers at b10d680c, on machines with 13 to 16% of stolen time. RESP failed 372 operations during a rebalance with stops, 317 during drains, 445 during a backup, and 4,933 around a zone's power loss.
 [0.7.0](../measurements/full-size-0.7.0.md) had 9, 0, 139 and 710 on quieter machines. The Java clients failed none, and every history passed its check.
