@@ -479,3 +479,88 @@ The other ranges that do not overlap are close, and rest on two runs of 0.7.0: a
 
 **A `SET` takes more CPU time than in 0.6.2:** 22 to 27 µs instead of 15 to 20, and with three replicas 73 to 82 instead of 47 to 53. The run with 47 ms waited 55 CPU-seconds for its host. Valkey's two runs of 2 are unexplained.
 Only Shardfence confirms its leadership for reads. The journal has the [limits and JVM options](../decisions/router-threads.md#what-stands-in-the-way).
+
+## Moves at 642fd743, in turn with Kvrocks
+
+Two shards of three replicas move about half of the rows under 500 Zipf writes a second: Shardfence (642fd743) 448 MiB, and Kvrocks 2.14.0 512. Shardfence acknowledges after a majority's fsync, and Kvrocks after the primary's.
+They ran alternately, the third time on a noisy host. No row was wrong.
+
+| Store, rows | MiB/s | CPU-s/GiB | Write p99, ms: stopped | Moving |
+|---|---|---|---|---|
+| Shardfence, JSON | 341 (263–355) | 34 (28–44) | 5.9 (5.8–6.1) | 29 (25–33) |
+| Kvrocks, JSON | 81 (70–94) | 44 (34–59) | 0.9 (0.8–26) | 326 (35–729) |
+| Shardfence, random | 194 (189–222) | 39 (36–41) | 5.4 (5.4–5.9) | 20 (17–22) |
+| Kvrocks, random | 104 (67–130) | 38 (37–42) | 1.4 (0.8–4.3) | 134 (99–1,764) |
+
+## Slopes and settings of development builds of 0.7.0
+
+These jobs last 0.6 to 10 s, so fixed costs weigh heavily. The [slope](../decisions/upload-cost.md) of `--rows-mib 800 4000` leaves them out. In single runs of development builds of 0.7.0 it was 282 MiB/s and 18 CPU-s/GiB for a full backup,
+1,393 and 15 for a restore, and 274 to 435 and 26 to 45 for an import.
+
+These are **single runs** of `--jobs move repair --rows-mib 4000` at c338f9cc, on a [noisy host](../decisions/move-bottlenecks.md):
+
+| Moves with | MiB/s | Write p99, ms: idle | Moving |
+|---|---|---|---|
+| Defaults, two runs | 498; 154 | 6; 33 | 45; 95 |
+| `--tls` | 373 | 7 | 43 |
+| `--latency-budget unlimited` | 431 | 7 | 60 |
+| `--server-rate 60MiB/s` | 205 | 8 | 26 |
+| `--server-rate 25MiB/s` | 91 | 6 | 11 |
+
+## Separate machines, with development builds of 0.7.0
+
+Each figure is **one run** on virtual machines, with TLS and JSON rows of 1 KiB. It is of a development build of 0.7.0, with chunks of 51 to 64 MiB. All settings were the defaults, except for a repair timeout of 5 s. The network ran in user space on the
+machines' own cores, and carried 125 to 160 MiB/s. Their speeds differed by up to a factor of 2, and other tenants took 3 to 14% of their time. Every history passed its check.
+[The journal](../decisions/growth-with-machines.md) shows where the time went.
+
+### 400 and 950 servers
+
+The 400 servers (commit 5e244e7d) had a machine of 2 cores each, and 4,000 shards. The 950 (642fd743) shared 475 such machines, and had 9,500 shards. **No run had 1,000 machines.** Both took 60,000 writes a second from Java clients, and no operation failed.
+They held 60 and 48 GiB, so at most 1,200 and 960 shards had rows.
+
+| Fault of the coordinators' leader, every 3 s | Time to safe on 400: p50 / p99 / max, ms | On 950 |
+|---|---|---|
+| None | 21 / 91 / 151 | 36 / 171 / 190 |
+| Step-down | 28 / 152 / 165 | 44 / 268 / 403 |
+| `kill -9` | 29 / 165 / 177 | 56 / 304 / 336 |
+| SIGSTOP | 31 / 439 / 783 | 48 / 532 / 723 |
+
+Each cell has 269 to 326 commands: a stop every 0.31 s during rebalances and reshards, and 6 to 16 aborts. On 400 servers 60% of them met at least 200 open moves, and on 950 a quarter.
+The coordinators of the 400 had no election without a fault. Those of the 950 had one, during a backup's cut, and needed a second election after 18 of 124 faults.
+
+| Job, under that load | 400 servers: GiB, s | Write p50 / p99, ms | 950 servers: GiB, s | Write p50 / p99, ms |
+|---|---|---|---|---|
+| None | | 7 / 42 | | 13 / 219 |
+| Rebalance, 250 moves at once | 50, 14 | 9 / 48 | 39, 14 | 13 / 116 |
+| Reshard | 51, 11 | 9 / 100 | 39, 48 | 12 / 163 |
+| Reshard, with a step-down every 3 s | 50, 19 | 9 / 71 | | |
+| Full backup to S3 | 62, 82 | 8 / 51 | 50, 70 | 15 / 241 |
+| Two scheduled backups | 17 and 32 s | 8 / 116 | | |
+| Prune | 17 s | 8 / 75 | | |
+| Restore, without load | 64, 76 | | | |
+
+The full backup raised the pause of its cut to 0.6 s on 400 servers, and to its limit of 1.5 s on 950. A larger or slower cluster may need `--max-pause`.
+
+| Event on 400 servers | Effect |
+|---|---|
+| A server falls silent during a rebalance | The slowest write took 0.9 s. Its replicas were rebuilt 10 s after its death. |
+| All machines lose power, and one does not return | Every shard served 12 s after the start, and no acknowledged write was lost. |
+| The full load begins through RESP within 12 s, less than a minute after a start of all nodes | None of 1.4 million writes failed. Their p99 was 1.5 s for the first 15 s. In another start, 24 of about 2 million operations failed. |
+
+### From 12 servers to 48
+
+Each server had 4 cores, 1.5 GiB of rows before replication, and 500 writes a second through RESP. The build was 271f1cb5, before the last changes to the pacer and to ingestions. 0.6.2 ran afterwards on the same 12 machines, while other tenants took 11% of their time in place of 3%.
+
+| MiB of rows a second; write p99 in ms | 0.6.2, 12 servers | 12 servers | 48 servers |
+|---|---|---|---|
+| No job | 53 to 68 ms | 42 to 65 ms | 53 to 122 ms |
+| First rebalance | 390; 198 | 600; 293 | 1,840; 293 |
+| Reshard | 360; 68 | 520; 91 | 2,080; 1,042 |
+| Second rebalance | 340; 110 | 590; 75 | 2,130; 91 |
+| Repair of a silent server, with its death in the p99 | 160; 279 | 180; 339 | 470; 253 |
+| Full backup to S3 | 190; 95 | 340; 71 | 1,130; 91 |
+| Restore, without load | 220 | 780 | 2,350 |
+
+On 12 other machines, which lost 12% of their time to other tenants, the final code (253ca09c) rebalanced at 630 and 1,000 MiB/s and resharded at 640 and 330, with a write p99 of 148 to 455 ms against 87 to 219 without a job.
+A rebalance with a silent death took 92 s, and its repair 64. Under 457 stops and 90 aborts no operation got an error, but RESP connections to the silent server got no reply. The slowest stop took 3.2 s, while three of five coordinators were restarting.
+The unthrottled preload ended with 6,716 of 18.9 million rows refused, beside a server that lost 41% of its time.
