@@ -27,6 +27,9 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /** A path below /proc/self/cwd names another directory on a server with another working directory, as a missing mount does. */
 @Timeout(300)
 class RepositoryMountTest {
+    /** On a slow machine other servers can time out too, and then share the message. */
+    private static final String PROBE_TIMEOUT_PATTERN = "server-1(, server-\\d)* did not open the repository";
+
     @RegisterExtension
     final TestCluster cluster = new TestCluster(new LocalClusterOptions(1, 3, null, layout -> layout.setShardCount(3)));
 
@@ -68,7 +71,8 @@ class RepositoryMountTest {
             assertThat(cluster.runCli("backup", "--repository", location, "--timeout", "10s")
                             .expectExitCode(75)
                             .err())
-                    .contains("before its first backup", "server-1 did not open the repository");
+                    .contains("before its first backup")
+                    .containsPattern(PROBE_TIMEOUT_PATTERN);
             // Unblocks the probe.
             new RandomAccessFile(header.toFile(), "rw").close();
             Files.delete(header);
@@ -119,7 +123,7 @@ class RepositoryMountTest {
             assertThat(cluster.runCli("backup", "--repository", location, "--timeout", "10s")
                             .expectExitCode(0)
                             .err())
-                    .contains("server-1 did not open the repository");
+                    .containsPattern(PROBE_TIMEOUT_PATTERN);
             assertThat(cluster.runJson(0, "verify", "--repository", location)
                             .get("row_count")
                             .asInt())
