@@ -51,6 +51,9 @@ public final class ChunkRepair {
     /** An attempt that found no recipient is not repeated before this time. */
     private final Map<Integer, Long> retryTimesMsByServer = new LinkedHashMap<>();
 
+    /** By server, the cursors of a search that used up a tick's attempts without a move. A later tick resumes it. */
+    private final Map<Integer, Map<Integer, Integer>> suspendedCursorsByServer = new LinkedHashMap<>();
+
     private List<PlacementRules.Rule> checkedRules = List.of();
     /** The balancer's copies to a shard outside their rule, which began while a drain left that rule no active shard. */
     private List<Copy> violatingCopies = List.of();
@@ -70,7 +73,12 @@ public final class ChunkRepair {
         remainingMoveCount = MAX_MOVES_PER_TICK;
         slice.restart();
         retryTimesMsByServer.values().removeIf(retryMs -> context.getNowMs() >= retryMs);
-        listOverfullServers().forEach(server -> shedChunks(server.getId()));
+        List<Integer> servers = listOverfullServers().stream()
+                .map(NodeInfo::getId)
+                .sorted(Comparator.comparing(suspendedCursorsByServer::containsKey))
+                .toList();
+        suspendedCursorsByServer.keySet().retainAll(servers);
+        servers.forEach(this::shedChunks);
         if (isWindowOpen) {
             findViolations().forEach((rule, donors) -> donors.forEach(donor -> returnChunks(rule, donor)));
         }
@@ -156,6 +164,11 @@ public final class ChunkRepair {
         long remainingBytes = excessBytes;
         Map<Integer, Integer> cursorsByDonor = new LinkedHashMap<>();
         loads.getDiskSpace().getShards(server).forEach(shard -> cursorsByDonor.put(shard.getId(), 0));
+        Map<Integer, Integer> suspendedCursors = suspendedCursorsByServer.remove(server);
+        if (suspendedCursors != null) {
+            cursorsByDonor.keySet().retainAll(suspendedCursors.keySet());
+            cursorsByDonor.replaceAll(suspendedCursors::getOrDefault);
+        }
         while (remainingBytes > 0 && remainingMoveCount > 0 && opener.getFreeSlotCount() > 0) {
             if (cursorsByDonor.isEmpty()) {
                 retryTimesMsByServer.put(server, context.getNowMs() + RETRY_DELAY_MS);
@@ -176,6 +189,9 @@ public final class ChunkRepair {
                         : context.state().placementRules.findNextBoundary(chunk);
             }
             cursorsByDonor.put(donor, next);
+        }
+        if (remainingMoveCount <= 0 && remainingBytes == excessBytes) {
+            suspendedCursorsByServer.put(server, cursorsByDonor);
         }
         return remainingBytes;
     }
