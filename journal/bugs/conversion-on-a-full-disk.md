@@ -17,4 +17,4 @@ The recovery deletes the free files before it copies. That happens once, and cos
 
 ## What remains
 
-A node without a free file still waits until the copy fits. Its warning names only the reserve's size, so it can restart several times. Avoiding the copy would need the former write path, or a rewrite of the old segment's last page.
+A node without a free file still waits until the copy fits. Its warning named only the reserve's size, and now also names a bound on the copy (`StartupReserveTest`). It still restarts each time that the reserve's size is free, because the copy can be much smaller than that bound. Avoiding the copy would need the former write path, or a rewrite of the old segment's last page.

@@ -27,8 +27,8 @@ final class FullDiskRestart {
             return;
         }
         LOG.warn(
-                "the disk is full, so the node starts again once {} bytes are free: {}",
-                reserve.getRequiredBytes(),
+                "the disk is full, so the node starts again once {}: {}",
+                reserve.describeRequiredSpace(),
                 failure.getMessage());
         try {
             reserve.deleteFile();

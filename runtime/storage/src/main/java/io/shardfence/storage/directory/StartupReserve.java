@@ -1,5 +1,6 @@
 package io.shardfence.storage.directory;
 
+import io.shardfence.storage.segment.SegmentedLogStore;
 import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -41,6 +42,13 @@ public final class StartupReserve {
                         .mapToLong(File::length)
                         .max()
                         .orElse(0);
+    }
+
+    /** Names the free space that a start waits for. The copy of an old log segment has no reserve, because only one start needs it. */
+    public String describeRequiredSpace() {
+        long copyBytes = SegmentedLogStore.getMaxConversionBytes(dataDirectory.resolve(DataDirectory.LOG_DIRECTORY));
+        return getRequiredBytes() + " bytes are free"
+                + (copyBytes == 0 ? "" : ", and needs up to " + copyBytes + " more to convert the log of an earlier release");
     }
 
     /** A data directory that could not be created counts as being on the file system of its nearest ancestor. */

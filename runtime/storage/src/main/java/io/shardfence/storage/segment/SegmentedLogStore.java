@@ -7,6 +7,7 @@ import io.shardfence.protocol.env.LogStore.RecoveredLog;
 import io.shardfence.storage.GroupCommitter;
 import io.shardfence.storage.StorageException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -83,6 +84,17 @@ public final class SegmentedLogStore implements LogStore, AutoCloseable {
         Path existing = Files.exists(directory) ? directory : directory.resolveSibling("");
         long bytes = existing.toFile().getTotalSpace() / SEGMENTS_PER_DISK;
         return (int) Math.max(MIN_SEGMENT_BYTES, Math.min(bytes, MAX_SEGMENT_BYTES));
+    }
+
+    /** Returns an upper bound on the copy of the newest segment that opening {@code directory} writes, or 0 if it cannot be listed. */
+    public static long getMaxConversionBytes(Path directory) {
+        try {
+            List<Segment> segments = LogRecovery.listSegments(directory);
+            Segment newest = segments.isEmpty() ? null : segments.get(segments.size() - 1);
+            return newest == null || newest.hasSlots() ? 0 : CommitSlot.HEADER_BYTES + Files.size(newest.path);
+        } catch (IOException | UncheckedIOException e) {
+            return 0;
+        }
     }
 
     @Override
