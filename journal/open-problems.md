@@ -1,63 +1,68 @@
 # Open problems
 
-The README's [known issues](../README.md#known-issues) are the open bugs that have a test. This page has the other known faults, missed targets and regressions.
+The README's [known issues](../README.md#known-issues) are the open bugs, each with a test. This page has the deliberate limits, the unconfirmed faults, the missed targets and the regressions.
 Figures are of 0.7.0 or its development builds, unless they name another version.
 
-## Open, without a test that is expected to fail
+## Deliberate limits and costs
 
-| Id | Fault |
+None of these breaks a promise. The manual has those that a user can meet.
+
+| Area | Limit |
 |---|---|
-| tools-1, -2, -7, -8, -10, api-3 | Found in restore, import and related commands of 0.5.0. Their reports were lost before anyone fixed them. Models that tested those commands later may have found some again. |
+| Copies | A slow or rebuilding replica slows or pauses the moves into its shard. An absent one pauses them for 15 s, and needs a rebuild if a job then goes on without it. |
+| Copies | While a recipient [compacts level 0](bugs/level-0-collapse.md), copies to its shards pause. If users' writes keep that compaction running, a shard takes one file every 30 s. That aborted no move in two runs. Rebuilds do not pause. |
+| Copies | A copy [restarts](decisions/change-confirmation.md) if its recipient accepts no batch for 262,144 entries with deletes, conditional writes or transactions, and the donor's leader then changes. |
+| Pacer | Among delays with another cause, it tolerates stalls of up to 35 ms that the job does cause. That rule was tested only against a model. |
+| Reshard | Its [cutover](decisions/reshard-cutover.md) blocks the writes of all its chunks until the slowest shard has prepared: 1 s on 400 servers, and 4 s with 27,000 copies on six. RESP writes fail after 1.8 s. It commits only in a gap between stops that is as long as that cutover. |
+| Splits | A shard visits each of its occupied chunks in one turn, and a backup or a change of settings during a split [bypasses its pacing](bugs/split-stall.md). The mean chunk stays between 48 and 96 MiB. The reads that measure the halves go on under a hold. |
+| Placement | Retired shards keep their empty replicas. Shards on the same servers still exchange chunks. Under short terms, a very large cluster [does not try](decisions/placement-timers.md) every server for an exchange of replicas. |
+| Repair | A repair that needs chunk moves waits under a hold. An exchange of replicas can run beside a repair. The balancer can pause for 90 s while a server's loss is undecided. Above a mean of 12 copysets a server, a repair copies up to 1.5 times the lost replicas. |
+| Slow servers | A server that is slow but alive keeps its replicas. On 400 one-core machines one had a part in 40 to 70% of the slowest writes, which took up to 5.7 s. A coordinator that judges itself slow still wins elections, and then hands over. |
+| Damage | Damage in a log or a level-0 file costs a rebuild of the whole server. One shard without an intact peer blocks that server's rebuilds, which [keeps what may be the last copy](decisions/suspicions-store.md). A shard with no undamaged replica can be salvaged, but is not repaired in place. |
+| Damage | A node exits on a failed sync, on corruption with fewer than three replicas, and on a second corruption while `damaged/` exists. |
+| Rows | Rows of 0.6.2 and earlier have no checksum until they are overwritten. Table files that 0.7.0 moved keep checksums without their offset until they are compacted. A range whose wrong replica is not known stays blocked while a voter is down. |
+| Rows | A voter that is rebuilt in place discards its rows before any comparison if its disk lacks twice the store's size, or its shard has two replicas. That matters only with [known-1](bugs/known-1.md#not-fixed). |
+| Store | A long reader pins other ranges too if its changed rows do not fit twice. Opening a rebuilt replica scans metadata on the event loop. An ingestion waits for a compaction. Some aborts are followed by 300 MiB of compaction. At 40,000 table files, each flush and each ingestion of a moved chunk takes [50 to 100 ms](decisions/dense-servers.md). |
+| Coordinators | Empty coordinators lose settings, outcomes and the audit log. |
+| Holds | A start that will be refused can log a problem of a snapshot window, if nodes are down. The leader checks the markers before the log decides the start. |
+| Commit witnesses | An upgraded shard has none before its first leader. In one run they added 1 to 24% to the median of writes, and 15 to 49% to their p99. |
+| RESP | Pipelined writers of shared keys reach 0.2 to 0.33 of the throughput of private keys; [by reasoning](decisions/router-threads.md#shared-keys), the proofs allow 0.4 to 0.6. |
+| RESP | `MGET` replies that together exceed the memory for connections end one after another. One connection's `RANGE`, `SCAN` and `DBSIZE` run one at a time. Clients that send one command at a time get no backpressure while a router connects. TLS handshakes of the RESP and HTTP ports do not yield. |
+| Users | Roles have no key prefixes. Reads and writes of rows are not audited, and the records of `export`, `import` and `snapshot` come from the command. The client's jar is not published. |
+| Monitoring | No metric has the timeouts of Java clients, or the latency of `SCAN` and `RANGE`. The page lists only the latest 100 to 200 ended jobs. ["Waiting for" is empty](bugs/page-6.md) for work that only `--max-concurrent-moves` limits. |
+| Upgrades | The first start after 0.6.2 needs up to 32 MiB for a copy of the newest log segment. |
+| Scale | A search of the balancer, a measurement of the disks and the last step of `status` [visit all shards](decisions/leader-at-scale.md): 5 to 40 ms with 10,000, and up to 110 in cold code. Creating such a cluster takes one turn of 0.3 s. A router has a connection to every server. |
+| Bench | The preload of `bench` gives up after five passes if a slow replica refuses writes, as for 6,716 of 18.9 million rows in one run. |
+| Code | Three relays, two hedging clients and two histories of leaderships [remain separate](decisions/package-layers.md#what-was-not-unified). `RaftGroup` has about 760 lines. |
+
+## Seen once or only suspected
+
+None of these has been reproduced.
+
+| Area | Observation |
+|---|---|
+| Lost reports | tools-1, -2, -7, -8, -10 and api-3 were found in restore, import and related commands of 0.5.0. Their reports were lost before anyone fixed them. Models that tested those commands later may have found some again. |
+| Copies | On one-core servers, one run of 0.5.0 had moves in flight for 182 s at 9 MiB/s, and failed the check of promise 8. A later build passed at 11 MiB/s. |
+| Reshard | The leader applies the end of 27,000 copies in one turn of 0.15 s, so the 200,000 that are admitted would probably cost an election. |
+| Placement | In one run on an overloaded machine, no move committed for 60 s until the load ended. One [forecast](bugs/page-6.md) was five times too short. |
+| Damage | By reading, damage in a file that has just become obsolete costs a rebuild of the whole server. |
+| Slow servers | On noisy machines servers judged themselves slow and normal in turn, which caused 20 shard elections a second among 950. |
+| RESP | On 12 just-started servers whose hosts withheld 20 to 55% of their time, 2.6% of the first 10 s failed. At twice the sustainable rate, 12% of the writes on an overloaded machine ended `UNKNOWN`. |
+| Unexplained | With 4,000 shards the servers were 54% idle during a restore of 41 s. Rebuilds of small replicas [wait for compactions](bugs/dense-repair.md). On 950 servers one chunk of a reshard took 18 s longer than the others. On 12 noisy servers one write took 10 s during a repair, and a repair during a rebalance 64 s. |
 
 ## Faults
 
 | Area | Fault |
 |---|---|
-| Copies | On one-core servers, one run of 0.5.0 had moves in flight for 182 s at 9 MiB/s, and failed the check of promise 8. A later build passed at 11 MiB/s. |
-| Copies | A slow or rebuilding replica slows or pauses the moves into its shard. An absent one pauses them for 15 s, and needs a rebuild if a job then goes on without it. |
-| Copies | While a recipient [compacts level 0](bugs/level-0-collapse.md), copies to its shards pause, and `status` shows only `copying`. If users' writes keep that compaction running, a shard takes one file every 30 s. That aborted no move in two runs. Rebuilds do not pause. |
-| Pacer | Among delays with another cause, it tolerates stalls of up to 35 ms that the job does cause. That rule was tested only against a model. |
-| Reshard | Its [cutover](decisions/reshard-cutover.md) blocks the writes of all its chunks until the slowest shard has prepared: 1 s on 400 servers, and 4 s with 27,000 copies on six. RESP writes fail after 1.8 s. It commits only in a gap between stops that is as long as that cutover. The leader applies the end of 27,000 copies in one turn of 0.15 s, so the 200,000 that are admitted would probably cost an election. |
-| Repair | A repair that needs chunk moves waits under a hold. An exchange of replicas can run beside a repair. The balancer can pause for 90 s while a server's loss is undecided. |
-| Damage | Damage in a log or a level-0 file costs a rebuild of the whole server. By reading, so does damage in a file that has just become obsolete. |
-| Damage | A node exits on a failed sync, on corruption with fewer than three replicas, and on a second corruption while `damaged/` exists. One shard without an intact peer blocks that server's rebuilds. |
-| Damage | A shard with no undamaged replica can be salvaged, but is not repaired in place. |
-| Rows | A row that is missing or outdated on one replica is read so from that replica by `GET` and `snapshot`, until a scrub, move or backup compares it. Rows of 0.6.2 and earlier have no checksum until they are overwritten. |
-| Rows | The comparison of a new replica leaves out staged copies and metadata, as the scrub does. A voter that is rebuilt in place discards its rows before any comparison if its disk lacks twice the store's size, or its shard has two replicas. A range whose wrong replica is not known stays blocked while a voter is down. |
-| RESP | Pipelined writers of shared keys reach 0.2 to 0.33 of the throughput of private keys; [by reasoning](decisions/router-threads.md#shared-keys), the proofs allow 0.4 to 0.6. |
-| RESP | `MGET` replies that together exceed the memory for connections end one after another. One connection's `RANGE`, `SCAN` and `DBSIZE` run one at a time. |
-| Commit witnesses | An upgraded shard has none before its first leader. In one run they added 1 to 24% to the median of writes, and 15 to 49% to their p99. |
-| Users | Roles have no key prefixes. Reads and writes of rows are not audited, and the records of `export`, `import` and `snapshot` come from the command. The client's jar is not published. |
-| Monitoring | No metric has the timeouts of Java clients, or the latency of `SCAN` and `RANGE`. |
 | Backup | No backup runs during a full one. The files of a killed `backup merge --local` [stay](bugs/backups-9.md) as long as its layer. |
 | Backup | Verifications and merges follow `--server-rate`, but not the latency budget. An export runs on one thread. |
 | Loads | `import` and `restore DIR` need their command until the end. Each segment of an import fails its shard's open watches. |
-| Repair | Above a mean of 12 copysets a server, a repair copies up to 1.5 times the lost replicas. |
-| Upgrades | The first start after 0.6.2 needs up to 32 MiB for a copy of the newest log segment, and its warning understates that. |
-| Coordinators | Empty coordinators lose settings, outcomes and the audit log. |
-| Holds | A start that will be refused can log a problem of a snapshot window. |
-| Upgrades | `scripts/test-upgrade` [missed three of four](decisions/check-0.8-upgrade.md) planted missing gates, and CI does not run it. |
 | Backup | The first backup of a recreated cluster, or after a loss of all coordinators below cluster version 9, cannot notice a mount that is missing on every machine. |
-| Scale | A search of the balancer, a measurement of the disks and the last step of `status` [visit all shards](decisions/leader-at-scale.md): 5 to 40 ms with 10,000, and up to 110 in cold code. Creating such a cluster takes one turn of 0.3 s. A router has a connection to every server. |
-| Slow servers | A server that is slow but alive keeps its replicas. On 400 one-core machines one had a part in 40 to 70% of the slowest writes, which took up to 5.7 s. On noisy machines servers judge themselves slow and normal in turn, which caused 20 shard elections a second among 950. A coordinator that judges itself slow still wins elections, and then hands over. |
-| Unexplained | With 4,000 shards the servers were 54% idle during a restore of 41 s. Rebuilds of small replicas [wait for compactions](bugs/dense-repair.md). On 950 servers one chunk of a reshard took 18 s longer than the others. On 12 noisy servers one write took 10 s during a repair, and a repair during a rebalance 64 s. |
-| Bench | The preload of `bench` gives up after five passes if a slow replica refuses writes, as for 6,716 of 18.9 million rows in one run. |
-| RESP | Clients that send one command at a time get no backpressure while a router connects. On 12 just-started servers whose hosts withheld 20 to 55% of their time, 2.6% of the first 10 s failed. TLS handshakes of the RESP and HTTP ports do not yield. |
-| RESP | At twice the sustainable rate, 12% of the writes on an overloaded machine ended `UNKNOWN`. |
 | Prune | One server deletes the files, and the job shows no progress while the servers read. A schedule reads an older kept backup again only when it deletes the one before it. Files of interrupted uploads stay while their layer is needed. |
 | Backup | A cut needs all shards within one pause. With 10,000 shards on one overloaded machine, 7 of 8 default backups got theirs, and up to 2.4% of the RESP writes timed out meanwhile. The eighth exited 75. |
-| Store | A long reader pins other ranges too if its changed rows do not fit twice. Opening a rebuilt replica scans metadata on the event loop. An ingestion waits for a compaction. Some aborts are followed by 300 MiB of compaction. At 40,000 table files, each flush and each ingestion of a moved chunk takes [50 to 100 ms](decisions/dense-servers.md). |
-| Splits | A shard visits each of its occupied chunks in one turn, and a backup or a change of settings during a split [bypasses its pacing](bugs/split-stall.md). The mean chunk stays between 48 and 96 MiB. The reads that measure the halves go on under a hold. |
 | Backup | One write took 400 ms during `backup --output` at 400 shards; the cause is unknown. |
-| Placement | The check of an import's room ignores a running removal, and the reverse. Under short terms, a very large cluster [does not try](decisions/placement-timers.md) every server for an exchange of replicas. |
-| Copies | A copy [restarts](decisions/change-confirmation.md) if its recipient accepts no batch for 262,144 entries with deletes, conditional writes or transactions, and the donor's leader then changes. A throttled reshard never catches up if its holds [admit more](bugs/aging-6.md) than 5/8 of what it may send between them. |
-| Store | A torn page of the manifest still needs a rebuild in the [moment](decisions/manifest-tail.md) after RocksDB begins a new manifest. Table files that 0.7.0 moved keep checksums without their offset until they are compacted. |
-| Placement | Retired shards keep their empty replicas. Shards on the same servers still exchange chunks. |
-| Placement | By reading, a full server with 16 or more shards that rules pin can keep other full servers from shedding chunks. In one run on an overloaded machine, no move committed for 60 s until the load ended. |
 | Backup | Each task that collects an increment's parts decodes all base layers, which is [quadratic in the shards](bugs/extreme-1.md). One increment after a split took 100 s for 4,000 shards, where the full backup took 28. |
-| Page | Only the latest 100 to 200 ended jobs are listed. Under `--max-concurrent-moves 1`, ["Waiting for" is empty](bugs/page-6.md). |
 | Backup | Two live clusters with one cluster id can [share a repository](bugs/small-faults.md). |
-| Code | Three relays, two hedging clients and two histories of leaderships [remain separate](decisions/package-layers.md#what-was-not-unified). `RaftGroup` has about 730 lines. |
 | Manual | It has about 35,000 words, against an aim of 30,000. |
 
 ## Missed targets
@@ -141,6 +146,7 @@ up to four entries a second for each [repository job](decisions/job-progress.md)
 
 ## Not verified
 
+- `scripts/test-upgrade` [missed three of four](decisions/check-0.8-upgrade.md) planted missing gates, and CI does not run it.
 - The tests of seven faults of 0.3.0 do not build on it, so [their inputs](decisions/faults-of-0.3.md) were given to its processes instead.
 - The model has no exports by followers. The seeded runs never make a fetch leave a busy source; only a unit test does.
 - `TraceConformanceTest` leaves out restore seeds, because the model of moves has no step for a load. No trace is checked against `load.pml`.

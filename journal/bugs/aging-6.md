@@ -6,7 +6,9 @@
 
 **Fix.** If writes were outrunning a copy when it ceased to send changes, they resume with their earlier balance, and owe what they added meanwhile, up to the backlog. Half of each credit repays a debt, so they go on at 3/8 of the copy's rate until then. Other copies resume as before.
 
-**What remains, and why.** The first test had a hold every 3 s, and failed with the fix too: each hold admitted the 512 KB of 16 waiting writers, and the throttle allows 384 KB in that time. No accounting afterwards can repay that.
-Only slowing writes during the hold could, but an operator who stops the balancer expects his writes back. So a job needs its holds to admit less than 5/8 of what it may send between them, and `status` names the hot rows otherwise. The test has the report's interval.
+## Not fixed
 
-**Test.** `JobLivenessTest.insertsDoNotOutrunTheCopy` with `SHORT_HOLD`.
+The first test had a hold every 3 s, and failed with the fix too: each hold admitted the 512 KB of 16 waiting writers, and the throttle allows 384 KB in that time. No accounting afterwards can repay that.
+Only slowing writes during the hold could, but an operator who stops the balancer expects his writes back. So a job needs its holds to admit less than 5/8 of what it may send between them, and `status` names the hot rows otherwise.
+
+**Tests.** `JobLivenessTest.insertsDoNotOutrunTheCopy` with `SHORT_HOLD` has the report's interval. `insertsThatFrequentHoldsAdmitDoNotOutrunTheCopy` has 3 s, as an expected failure.

@@ -15,4 +15,6 @@
 
 **Tests.** `WebPageDetailsTest` covers the backup's row and the login.
 
-**Not examined.** Under `--max-concurrent-moves 1`, "Waiting for" was empty, and one forecast was five times too short.
+**Not changed.** Under `--max-concurrent-moves 1`, "Waiting for" was empty. By reading, that is work whose one move is copying without a delay. Work that has no slot names that.
+
+**Not examined.** One forecast in that run was five times too short.

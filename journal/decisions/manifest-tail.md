@@ -36,4 +36,4 @@ One write of 8 KiB and one `fdatasync` for each flush, compaction and unlinking,
 ## What remains
 
 RocksDB begins a new manifest when the old one has grown too large, and deletes the old one at once. If another thread appends to the new one in the moment before the marker is saved, and the power fails in that append, there is no copy.
-The same holds for two compactions that end during a shutdown. The start then reports corruption, and the node is rebuilt. That moment is not the same on two servers.
+The same holds for two compactions that end during a shutdown. The start then reports corruption, and the node is rebuilt. That moment is not the same on two servers. It is the known issue [torn-2](../bugs/torn-2.md).

@@ -46,7 +46,7 @@ These were decided by reading, without a test of their own.
 ## Not solved
 
 - The backlog's `examinedServers` begin empty in each term. In a cluster so large that one term's plans cannot examine all servers, the later ones are never tried for an exchange of replicas. That only evens out bytes.
-- The check of an import's room ignores the replicas that a running removal has yet to move, and the reverse. The removal then waits for room, and says so.
+- The check of an import's room ignores the replicas that a running removal has yet to move, and the reverse: [capacity-1](../bugs/capacity-1.md). The removal then waits for room, and says so.
 
 ## Two removals that fit one at a time
 

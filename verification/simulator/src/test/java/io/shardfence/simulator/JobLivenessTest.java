@@ -9,6 +9,7 @@ import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
 import io.shardfence.client.DataResult.Status;
 import io.shardfence.fakes.Commands;
+import io.shardfence.fakes.KnownBugs;
 import io.shardfence.fakes.LinkProfile;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.OperationKind;
@@ -104,6 +105,23 @@ class JobLivenessTest {
         beginReshard(limit, fault);
 
         assertCommitsWithin(400_000);
+    }
+
+    /** Each hold admits the 512 kB of the waiting writers, and the throttle allows 384 KiB between two holds. */
+    @Test
+    void insertsThatFrequentHoldsAdmitDoNotOutrunTheCopy() {
+        startCluster(SERVER_COUNT, 3);
+        insertRows(35, 4 * ROW_BYTES);
+        for (int index = 0; index < 16; index++) {
+            repeatWrite(this::createKey, createValue(4 * ROW_BYTES), 700);
+        }
+
+        beginReshard(BYTES_PER_SECOND);
+        cluster.getScheduler().repeat(FAULT_INTERVAL_MS, this::placeShortHold);
+
+        boolean hasCommitted = cluster.getScheduler()
+                .runUntil(() -> simulation.getCommittedState().getMapVersion() > 0, 400_000);
+        KnownBugs.expectFailure("aging-6", () -> assertThat(hasCommitted).isTrue());
     }
 
     @Test

@@ -48,7 +48,9 @@ public final class StartupReserve {
     public String describeRequiredSpace() {
         long copyBytes = SegmentedLogStore.getMaxConversionBytes(dataDirectory.resolve(DataDirectory.LOG_DIRECTORY));
         return getRequiredBytes() + " bytes are free"
-                + (copyBytes == 0 ? "" : ", and needs up to " + copyBytes + " more to convert the log of an earlier release");
+                + (copyBytes == 0
+                        ? ""
+                        : ", and needs up to " + copyBytes + " more to convert the log of an earlier release");
     }
 
     /** A data directory that could not be created counts as being on the file system of its nearest ancestor. */

@@ -2,7 +2,9 @@ package io.shardfence.storage.rocks.database;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.shardfence.fakes.KnownBugs;
 import io.shardfence.storage.StorageException;
 import io.shardfence.storage.rocks.SmallStores;
 import io.shardfence.storage.rocks.StoreDriver;
@@ -137,6 +139,29 @@ class TornManifestTest {
         Files.write(manifest, bytes);
         tearLastPage(Tear.ZEROED_PAGE);
         expectRows(0, rowCount);
+    }
+
+    /** A reopening stands for the new manifest that RocksDB begins when the old one has grown. The marker still names the old one. */
+    @Test
+    void appendToANewManifestBeforeItsMarkerLosesNoRow() throws IOException {
+        try (StoreDriver driver = openStore()) {
+            driver.loadRows(0, ROW_COUNT);
+        }
+        Path marker = directory.resolve("state/manifest.tail");
+        byte[] previousBytes = Files.readAllBytes(marker);
+        openStore().close();
+        Files.write(marker, previousBytes);
+
+        tearLastPage(Tear.ZEROED_PAGE);
+
+        Throwable failure = catchThrowable(() -> expectRows(0, ROW_COUNT));
+        if (failure != null) {
+            assertThat(failure)
+                    .isInstanceOfSatisfying(
+                            StorageException.class,
+                            e -> assertThat(e.isCorruption()).isTrue());
+        }
+        KnownBugs.expectFailure("torn-2", () -> assertThat(failure).isNull());
     }
 
     private void tearLastPage(Tear tear) throws IOException {
