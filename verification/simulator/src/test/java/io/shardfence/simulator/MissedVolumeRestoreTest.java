@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeDisk;
+import io.shardfence.fakes.KnownBugs;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.SimulatedNode;
 import io.shardfence.simulator.fault.NodeFaults;
@@ -101,6 +102,33 @@ class MissedVolumeRestoreTest extends OutageScenario {
         assertThat(countReadableRows()).isZero();
         cluster.getNode(5).start();
         requireService();
+    }
+
+    /** Servers 4 and 5 cannot reach the coordinators after their verdicts, so they acknowledge writes before the deletion of their markers is logged. */
+    @Test
+    void volumeThatComesBackAgainBeforeItsMarkersDeletionIsLoggedLosesNoWrite() {
+        takeSnapshots(1, 3);
+        restoreWithout(List.of(6));
+        script.simulation.waitUntil(
+                "servers 4 and 5 have their verdicts",
+                () -> getNodes(4, 5).stream().noneMatch(SimulatedNode::isParked));
+        for (int coordinator = 1; coordinator <= 3; coordinator++) {
+            cluster.getNetwork().blockLink(4, coordinator);
+            cluster.getNetwork().blockLink(5, coordinator);
+        }
+        script.writeAllKeys();
+        NodeFaults.powerOff(getNodes(4, 5));
+        cluster.getScheduler().runFor(1_000);
+        cluster.getNetwork().unblockAllLinks();
+        cluster.getNode(4).replaceDisk(snapshots.get(cluster.getNode(4)).copy());
+
+        getNodes(4, 6).forEach(SimulatedNode::start);
+        cluster.getScheduler().runFor(TIMEOUT_MS);
+        cluster.getNode(5).start();
+        script.waitUntilHealthy();
+
+        int lostCount = script.countLostWrites();
+        KnownBugs.expectFailure("resume-1", () -> assertThat(lostCount).isZero());
     }
 
     private void takeSnapshots(long seed, int serverCount) {

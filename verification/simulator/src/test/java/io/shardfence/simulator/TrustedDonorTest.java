@@ -9,6 +9,7 @@ import com.google.protobuf.Message;
 import io.shardfence.client.DataResult;
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeDisk;
+import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.LostNodesReply;
@@ -147,6 +148,27 @@ class TrustedDonorTest extends OutageScenario {
         assertThat(isDonorInDoubt()).isFalse();
         assertThat(countReadableRows()).isPositive();
         assertThat(readMovedValues()).isEmpty();
+    }
+
+    /** The filter stands for a node of 0.7.0 that runs the request, and so does not name the shards without a survivor. */
+    @Test
+    void donorServesOnceAnEarlierReleaseHasGivenUpASilentShard() {
+        trustDisksWithoutRecipient(List.of());
+        List<SimulatedNode> recipients = listReplicas(RECIPIENT);
+        recipients.forEach(node -> node.replaceDisk(new FakeDisk(cluster.getScheduler())));
+        script.restartNodes(recipients.subList(1, 3));
+        cluster.getScheduler().runFor(5_000);
+        cluster.getNetwork()
+                .addFilter((sender, receiver, lane, message) ->
+                        !message.getLostNodes().hasAbandonedShards());
+
+        script.sendRequest(recipients.get(1), recipients.subList(0, 1), false, reply -> {});
+        cluster.getScheduler().runFor(TIMEOUT_MS);
+
+        assertThat(cluster.getTopology().getLostNodesList())
+                .containsExactly(recipients.get(0).getId());
+        boolean isInDoubt = isDonorInDoubt();
+        KnownBugs.expectFailure("resume-3", () -> assertThat(isInDoubt).isFalse());
     }
 
     /** Coordinator 1 never restarts, and has the recipient's report from before the move. */
