@@ -17,6 +17,7 @@ byte maxIndex = 2;
 byte maxCrashes = 1;
 byte maxDiskLosses;
 bool requestsRebuilds; /* Any replica may find its state unusable. */
+bool freesSpace;       /* Any replica may give up an intact state, because its disk is full. */
 
 mtype = {
   StateIsRecoverable, /* some durable state, continued by some log, reaches the last committed entry */
@@ -31,6 +32,7 @@ mtype = {
   snapshot_replaces_longer_log,  /* a log that holds the snapshot's entry is emptied too */
   budget_passes_quorum,          /* the budget releases entries that no quorum has flushed */
   missing_state_counts_as_flush, /* a replica without state counts toward that quorum */
+  space_freed_before_quorum,     /* a full disk gives up its state before a quorum has flushed a later one */
   rebuild_ends_at_offer          /* an emptied disk counts as caught up before it has a state */
 };
 
@@ -149,6 +151,9 @@ inline RequestRebuild(r) {
   replicas[r].hasState = !HAS_RACE(discard_without_offer)
 }
 
+#define canFreeSpace(r) \
+  (freesSpace && replicas[r].hasState && (quorumIndex > replicas[r].appliedIndex || HAS_RACE(space_freed_before_quorum)))
+
 #define canOffer(source, r) \
   (needsSnapshot(r) && replicas[source].hasState && !replicas[source].wantsRebuild \
    && (replicas[source].flushedIndex == replicas[source].appliedIndex || HAS_RACE(offer_before_flush)))
@@ -222,6 +227,7 @@ proctype Host(byte r) {
   :: ACTION(canFlush(r), Flush(r))
   :: ACTION(canCompact(r), Compact(r))
   :: ACTION(requestsRebuilds && replicas[r].hasState, RequestRebuild(r))
+  :: ACTION(canFreeSpace(r), RequestRebuild(r))
   :: ACTION(canOffer(next(r), r), Offer(next(r), r))
   :: ACTION(canOffer(previous(r), r), Offer(previous(r), r))
   :: ACTION(canDiscard(r), Discard(r))

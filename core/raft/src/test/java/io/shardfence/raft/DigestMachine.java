@@ -16,6 +16,9 @@ final class DigestMachine implements StateMachine {
     ByteString lastCommand = ByteString.EMPTY;
     long completeIndex = Long.MAX_VALUE;
     long digest;
+    /** Is added to the reported size, like rows that a later entry deletes. */
+    long extraRowByteCount;
+
     boolean prepared = true;
 
     private final int node;
@@ -102,7 +105,7 @@ final class DigestMachine implements StateMachine {
 
     @Override
     public long getRowByteCount() {
-        return Math.min(lastIndex, ROW_COUNT) * ROW_BYTES;
+        return Math.min(lastIndex, ROW_COUNT) * ROW_BYTES + extraRowByteCount;
     }
 
     @Override

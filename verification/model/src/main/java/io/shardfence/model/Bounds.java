@@ -81,6 +81,7 @@ enum Bounds {
     TWO_PROCESSES(RECOVERY_WITH_FOUR_NODES, "runsCopy = true; maxTerm = 2"),
     LAGGING_REPLICAS(REBUILD, "maxDiskLosses = 2"),
     REQUESTED_REBUILDS(REBUILD, "requestsRebuilds = true"),
+    FULL_DISK_REBUILDS(REBUILD, "freesSpace = true; maxDiskLosses = 1"),
     DAMAGED_STORES(Specification.REPLACEMENT, "revokesVoter = true"),
     TWO_WRONG_STORES(Specification.REPLACEMENT, "maxWrongDisks = 2; trustsDisks = true"),
     UNREAD_DAMAGE(Specification.REPLACEMENT, "damagesRows = true"),

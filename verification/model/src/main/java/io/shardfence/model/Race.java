@@ -107,6 +107,8 @@ public enum Race implements KnownRace {
             Bounds.LAGGING_REPLICAS, "StateIsRecoverable", "The budget releases entries that no quorum has flushed."),
     MISSING_STATE_COUNTS_AS_FLUSH(
             Bounds.LAGGING_REPLICAS, "StateIsRecoverable", "A replica without state counts as flushed."),
+    SPACE_FREED_BEFORE_QUORUM(
+            Bounds.FULL_DISK_REBUILDS, "StateIsRecoverable", "A full disk gives up a state that a quorum still needs."),
     REBUILD_ENDS_AT_OFFER(
             Bounds.LAGGING_REPLICAS, "StateIsRecoverable", "An emptied disk counts as caught up without a state."),
     OUTDATED_STATE_WINS(

@@ -217,12 +217,18 @@ public final class Follower {
     /**
      * Requests a rebuild if this disk is out of space and the leader's state is much smaller. The entries that delete
      * the rows follow entries that no longer fit, so only a snapshot can free the space.
+     *
+     * <p>The state is intact, so it stays until a quorum has flushed a later one. That quorum excludes this replica, and
+     * its members cannot fall behind the log or give up their own states meanwhile, because this one stops applying.
      */
     private void rebuildIfShrunk(long leaderRowByteCount) {
         long rowByteCount = group.getApplier().getRowByteCount();
         long minGainBytes =
                 Math.min(rowByteCount / 10, host.stateStore.getDiskUsage().getMarginBytes());
-        if (host.checkOutOfSpace() && leaderRowByteCount < rowByteCount - minGainBytes) {
+        if (host.checkOutOfSpace()
+                && leaderRowByteCount < rowByteCount - minGainBytes
+                && group.getRetention().getNeeds().getQuorumIndex()
+                        > group.getApplier().getAppliedIndex()) {
             group.requestRebuild();
         }
     }
