@@ -6,6 +6,7 @@ import io.shardfence.storage.StorageException;
 import io.shardfence.storage.sst.BlockCompression;
 import io.shardfence.storage.sst.TableEncoder;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -223,8 +224,14 @@ public final class StateDatabase {
         try (TableEntries entries = new TableEntries(path, instance.getOptions())) {
             return Optional.ofNullable(entries.readRange());
         } catch (RocksDBException e) {
-            LoggerFactory.getLogger(StateDatabase.class)
-                    .warn("cannot read the received file {}: {}", path, e.getMessage());
+            if (Files.notExists(path)) {
+                // A paused or abandoned transfer deletes its files without waiting for their ingestion.
+                LoggerFactory.getLogger(StateDatabase.class)
+                        .info("the received file {} was deleted before its ingestion", path);
+            } else {
+                LoggerFactory.getLogger(StateDatabase.class)
+                        .warn("cannot read the received file {}: {}", path, e.getMessage());
+            }
             return Optional.empty();
         }
     }

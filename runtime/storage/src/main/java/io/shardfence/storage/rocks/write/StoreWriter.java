@@ -19,6 +19,8 @@ import io.shardfence.storage.rocks.view.SmallRanges;
 import io.shardfence.storage.rocks.view.SnapshotView;
 import io.shardfence.storage.rocks.view.SnapshotViews;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -300,7 +302,9 @@ public final class StoreWriter {
         monitor.recordIngestion(
                 tables.stream().mapToLong(table -> table.toFile().length()).sum());
         try {
-            retryWhileDiskIsFull(() -> database.ingestionLinks.createLinks(tables));
+            if (!linkTables(tables)) {
+                return false;
+            }
             retryWhileDiskIsFull(() -> ingestAfterNeededFlush(tables.size(), ingestion.isStoreFile()));
             database.manifestMarker.saveSyncedEnd();
             return true;
@@ -318,6 +322,22 @@ public final class StoreWriter {
             if (e instanceof RocksDBException) {
                 discardFailedIngestion();
             }
+            return false;
+        }
+    }
+
+    /** Returns false if a file is gone. A paused or abandoned transfer deletes its files without waiting for their ingestion. */
+    private boolean linkTables(List<Path> tables) throws RocksDBException, IOException {
+        try {
+            retryWhileDiskIsFull(() -> database.ingestionLinks.createLinks(tables));
+            return true;
+        } catch (NoSuchFileException e) {
+            if (tables.stream().allMatch(Files::exists)) {
+                throw e;
+            }
+            LoggerFactory.getLogger(StoreWriter.class)
+                    .info("one of the received files {} was deleted before its ingestion", tables);
+            database.ingestionLinks.deleteLinks();
             return false;
         }
     }
