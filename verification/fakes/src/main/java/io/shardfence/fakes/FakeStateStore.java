@@ -39,6 +39,7 @@ public final class FakeStateStore implements StateStore {
     private final FakeTableFiles tableFiles;
     private final StateHistory history;
     private final ArrayDeque<Runnable> pendingFlushes = new ArrayDeque<>();
+    private long flushCount;
     private final TreeSet<Long> pendingReadIds = new TreeSet<>();
 
     private final TreeMap<Long, Runnable> pendingIngestions = new TreeMap<>();
@@ -338,8 +339,13 @@ public final class FakeStateStore implements StateStore {
     /** Delays overlap, but whichever ends first completes the oldest flush. */
     @Override
     public void flush(Runnable onDurable) {
+        flushCount++;
         commit();
         flushCommittedBatches(onDurable);
+    }
+
+    public long getFlushCount() {
+        return flushCount;
     }
 
     private void flushCommittedBatches(Runnable onDurable) {
