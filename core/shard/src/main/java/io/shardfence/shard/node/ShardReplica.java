@@ -193,6 +193,7 @@ final class ShardReplica implements StateMachine {
             case DIRECTIVE -> directiveActions.applyDirective(entry.getDirective());
             case WRITES -> applyWrites(entry.getWrites(), listener);
             case TAKE_CUT -> {
+                state.recordCut();
                 cuts.applyCut(index, entry.getTakeCut());
                 yield true;
             }

@@ -3,6 +3,9 @@ package io.shardfence.shard.state;
 import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.wire.ShardEntryId;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongIterator;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.util.TreeMap;
 
@@ -11,12 +14,18 @@ import java.util.TreeMap;
  * sequence of entries, so a log that has one of them has all that precede it. See history.pml and journal/decisions/shard-history.md.
  */
 public final class ShardHistory {
-    /** The entries of older leaderships count as lost, which costs a full backup, or the restart of a copy or a command. */
+    /**
+     * This many leaderships with a cut are kept, and as many without. The entries of older ones count as lost, which restarts a copy or a
+     * command, and makes a backup begin a new history.
+     */
     static final int MAX_LEADERSHIP_COUNT = 1024;
 
     private final KeyValueStore store;
     /** The last recorded index by leadership id, in log order. */
     private final Long2LongLinkedOpenHashMap lastIndexes = new Long2LongLinkedOpenHashMap();
+
+    /** Those of {@link #lastIndexes} that {@link #recordCut} has marked. */
+    private final LongSet cutLeadershipIds = new LongOpenHashSet();
 
     private ShardEntryId currentEntry = ShardEntryId.getDefaultInstance();
 
@@ -28,6 +37,9 @@ public final class ShardHistory {
         TreeMap<Long, Long> idsByLastIndex = new TreeMap<>();
         StoreKeys.scanTable(store, StoreKeys.LEADERSHIP, (key, value) -> {
             idsByLastIndex.put(ByteBuffer.wrap(value).getLong(), StoreKeys.decodeLeadership(key));
+            if (value.length > Long.BYTES) {
+                cutLeadershipIds.add(StoreKeys.decodeLeadership(key));
+            }
             return true;
         });
         idsByLastIndex.forEach((lastIndex, id) -> lastIndexes.put(id.longValue(), lastIndex.longValue()));
@@ -50,17 +62,35 @@ public final class ShardHistory {
             unsavedLeadershipId = leadershipId;
         }
         lastIndexes.put(leadershipId, index);
-        if (lastIndexes.size() > MAX_LEADERSHIP_COUNT) {
-            store.delete(StoreKeys.encodeLeadership(lastIndexes.firstLongKey()));
-            lastIndexes.removeFirstLong();
+        if (lastIndexes.size() - cutLeadershipIds.size() > MAX_LEADERSHIP_COUNT) {
+            evictOldestLeadership(false);
         }
+    }
+
+    /** The current entry is a cut, which the next backup names after any number of elections. */
+    void recordCut() {
+        long leadershipId = currentEntry.getLeadershipId();
+        if (leadershipId != 0 && cutLeadershipIds.add(leadershipId) && cutLeadershipIds.size() > MAX_LEADERSHIP_COUNT) {
+            evictOldestLeadership(true);
+        }
+    }
+
+    private void evictOldestLeadership(boolean hasCut) {
+        LongIterator ids = lastIndexes.keySet().iterator();
+        long id = ids.nextLong();
+        while (cutLeadershipIds.contains(id) != hasCut) {
+            id = ids.nextLong();
+        }
+        store.delete(StoreKeys.encodeLeadership(id));
+        lastIndexes.remove(id);
+        cutLeadershipIds.remove(id);
     }
 
     void saveChanges() {
         if (unsavedLeadershipId != 0) {
             store.put(
                     StoreKeys.encodeLeadership(unsavedLeadershipId),
-                    ByteBuffer.allocate(Long.BYTES)
+                    ByteBuffer.allocate(Long.BYTES + (cutLeadershipIds.contains(unsavedLeadershipId) ? 1 : 0))
                             .putLong(lastIndexes.get(unsavedLeadershipId))
                             .array());
             unsavedLeadershipId = 0;

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated state of one shard. {@link DirectiveActions}, {@link WriteActions} and {@link RecipientActions} change
- * it, in log order; everything public here but {@link #setScrub}, {@link #dropDeleteRecordsBelow}, {@link #reportDamagedRow}, {@link #redeemToken}, {@link #expireResults} and {@link #getHistory} only reads.
+ * it, in log order; everything public here but {@link #setScrub}, {@link #recordCut}, {@link #dropDeleteRecordsBelow}, {@link #reportDamagedRow}, {@link #redeemToken}, {@link #expireResults} and {@link #getHistory} only reads.
  */
 public final class ShardState {
     final int shard;
@@ -212,6 +212,13 @@ public final class ShardState {
                     .forEach(dispute -> dispute.setMapVersion(mapVersion));
         }
         scrub = applied.build();
+    }
+
+    /** Only an applied {@code TakeCut} entry may call it. */
+    public void recordCut() {
+        if (getClusterVersion() >= VersionRange.VERSION_9) {
+            history.recordCut();
+        }
     }
 
     /** Returns a row version that no delete record exceeds. */

@@ -27,7 +27,7 @@ final class StoreKeys {
     static final byte SESSION_FLOOR = 's';
     /** A gap that the checkpoint may lack, keyed by the log index of the failed ingestion. */
     static final byte FAILED_INGESTION = 'f';
-    /** The last index that {@link ShardHistory} has recorded, keyed by leadership id. */
+    /** The last index that {@link ShardHistory} has recorded, keyed by leadership id. One more byte marks a leadership with a cut. */
     static final byte LEADERSHIP = 'l';
 
     /** The start that has used a coordinator's shutdown token, keyed by the token. */

@@ -6,11 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.fakes.FakeScheduler;
 import io.shardfence.fakes.FakeStateStore;
+import io.shardfence.protocol.env.VersionRange;
 import io.shardfence.protocol.wire.CopyCursor;
 import io.shardfence.protocol.wire.CopyDirective;
 import io.shardfence.protocol.wire.ShardEntryId;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code restored} is the donor after a rollback: it applies some of the donor's entries, and then those of another leadership. */
 class ShardHistoryTest {
@@ -149,6 +153,41 @@ class ShardHistoryTest {
 
         assertThat(donor.state.getHistory().containsEntry(first)).isFalse();
         assertThat(donor.state.getHistory().containsEntry(second)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {8, VersionRange.VERSION_9})
+    void cutOutlastsAnyNumberOfElectionsFromVersion9(int version) {
+        donor.clusterVersion = version;
+        donor.applyDirective();
+        ShardEntryId cut = recordEntry(10);
+        donor.state.recordCut();
+        ShardEntryId other = recordEntry(11);
+        donor.restoreFromCheckpoint();
+
+        for (int index = 12; index < 3 * ShardHistory.MAX_LEADERSHIP_COUNT; index++) {
+            recordEntry(index);
+        }
+        donor.restoreFromCheckpoint();
+
+        assertThat(donor.state.getHistory().containsEntry(cut)).isEqualTo(version >= VersionRange.VERSION_9);
+        assertThat(donor.state.getHistory().containsEntry(other)).isFalse();
+    }
+
+    @Test
+    void onlyTheOldestCutIsEvictedByLaterCuts() {
+        donor.clusterVersion = VersionRange.VERSION_9;
+        donor.applyDirective();
+        List<ShardEntryId> cuts = new ArrayList<>();
+        for (int index = 0; index <= ShardHistory.MAX_LEADERSHIP_COUNT; index++) {
+            cuts.add(recordEntry(10 + index));
+            donor.state.recordCut();
+        }
+        donor.restoreFromCheckpoint();
+
+        assertThat(cuts)
+                .filteredOn(cut -> !donor.state.getHistory().containsEntry(cut))
+                .containsExactly(cuts.get(0));
     }
 
     @Test
