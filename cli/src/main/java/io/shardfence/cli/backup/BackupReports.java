@@ -15,7 +15,9 @@ import io.shardfence.protocol.wire.BackupSummary;
 import io.shardfence.protocol.wire.JobResult;
 import io.shardfence.routing.SnapshotSink.Header;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** What the backup commands print. */
@@ -41,6 +43,16 @@ final class BackupReports {
                 createTree(directory, backup.getFirstHeader(), backup.getRowCount(), backup.getByteCount());
         tree.put("shard_count", backup.getSnapshots().size());
         return tree;
+    }
+
+    /** Adds the unconfirmed shards of {@code backup} to {@code tree}, and describes them if there are any. */
+    static Optional<String> addUnconfirmedShards(Map<String, Object> tree, BackupSet backup) {
+        List<Integer> shards = backup.listUnconfirmedShards();
+        tree.put("unconfirmed_shards", shards);
+        return shards.isEmpty()
+                ? Optional.empty()
+                : Optional.of("the snapshots may lack rows of shards " + shards
+                        + ", which no second replica has confirmed, as their .unconfirmed files record");
     }
 
     static String formatContents(Header header, long rowCount, long byteCount) {

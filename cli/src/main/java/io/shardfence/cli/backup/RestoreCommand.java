@@ -137,7 +137,10 @@ public final class RestoreCommand extends ChangeCommand {
 
     private int restoreDirectory(AdminClient admin, Path source) throws IOException, InterruptedException {
         BackupSet backup = stopIdOption.verifyDirectory(source);
-        printNotice(BackupReports.formatSummary("verified", source, backup));
+        Map<String, Object> tree = BackupReports.createTree(source, backup);
+        printNotice(BackupReports.addUnconfirmedShards(tree, backup)
+                .map(defect -> "warning: " + defect)
+                .orElseGet(() -> BackupReports.formatSummary("verified", source, backup)));
         Restore.Result result;
         try (SnapshotRestore snapshots = new SnapshotRestore(backup, createJobs(admin), temporaryDirectory.getPath());
                 ShardfenceClient client = ShardfenceClient.connect(getClusterFile(), getTimeout())) {
@@ -145,7 +148,7 @@ public final class RestoreCommand extends ChangeCommand {
         }
         return reportResult(
                 result,
-                BackupReports.createTree(source, backup),
+                tree,
                 verb -> BackupReports.formatSummary(verb, source, backup));
     }
 

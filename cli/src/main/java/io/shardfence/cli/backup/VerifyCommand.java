@@ -10,7 +10,6 @@ import io.shardfence.protocol.wire.JobResult;
 import io.shardfence.protocol.wire.VerifySpec;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -53,15 +52,9 @@ public final class VerifyCommand extends RepositoryJobCommand {
     private int verifyDirectory(Path source) throws IOException, InterruptedException {
         BackupSet backup = stopIdOption.verifyDirectory(source);
         Map<String, Object> tree = BackupReports.createTree(source, backup);
-        List<Integer> unconfirmedShards = backup.listUnconfirmedShards();
-        tree.put("unconfirmed_shards", unconfirmedShards);
-        int exitCode = unconfirmedShards.isEmpty()
-                ? ExitCodes.OK
-                : BackupReports.reportRejection(
-                        "the snapshots may lack rows of shards " + unconfirmedShards
-                                + ", which no second replica has confirmed, as their .unconfirmed files record",
-                        tree,
-                        this::printNotice);
+        int exitCode = BackupReports.addUnconfirmedShards(tree, backup)
+                .map(defect -> BackupReports.reportRejection(defect, tree, this::printNotice))
+                .orElse(ExitCodes.OK);
         printResult(tree, () -> BackupReports.formatSummary("verified", source, backup));
         return exitCode;
     }

@@ -90,6 +90,9 @@ class BackupRestoreTest {
                         .get("result")
                         .asText())
                 .isEqualTo("already_restored");
+        Files.write(directory.resolve("shard-0.unconfirmed"), new byte[0]);
+        assertThat(TARGET.runJson(0, "restore", directory.toString()).get("unconfirmed_shards"))
+                .hasToString("[0]");
 
         TestRows.writeRows(TARGET, Map.of("extra", "row"));
         TARGET.runJson(3, "restore", directory.toString());
