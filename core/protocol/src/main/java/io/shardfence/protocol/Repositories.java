@@ -8,6 +8,8 @@ import io.shardfence.protocol.wire.RepositoryJobState;
 import io.shardfence.protocol.wire.RepositoryLocation;
 import io.shardfence.protocol.wire.RepositorySecrets;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Separates the secrets of a {@link RepositoryAccess} from the part that may be logged. */
 public final class Repositories {
@@ -18,6 +20,8 @@ public final class Repositories {
 
     /** Begins the reason of a prune that has found the newest backups damaged. */
     public static final String NO_INTACT_BACKUP = "no backup to keep is intact";
+
+    private static final Pattern NEWEST_DAMAGE = Pattern.compile("the newest backup, ([^ ,]+), is damaged");
 
     /** The limit of a text in a command. */
     private static final int MAX_KNOWN_LOCATION_LENGTH = 1_024;
@@ -45,8 +49,20 @@ public final class Repositories {
         return Optional.empty();
     }
 
-    /** Returns the backup whose files a verification or a merge in {@code state} reads, or the empty string. */
-    public static String getReadBackupId(RepositoryJobState state) {
+    /** A job whose failure contains the result withdraws {@code backupId} as the recovery point. */
+    public static String formatNewestDamage(String backupId) {
+        return "the newest backup, " + backupId + ", is damaged";
+    }
+
+    /**
+     * Returns the backup that a job in {@code state} has found damaged if it is rejected with {@code reason}, or the empty string. That is
+     * the one of {@link #formatNewestDamage}, or else the one whose files a verification or a merge reads.
+     */
+    public static String getDamagedBackupId(RepositoryJobState state, String reason) {
+        Matcher newest = NEWEST_DAMAGE.matcher(reason);
+        if (newest.find()) {
+            return newest.group(1);
+        }
         return state.hasVerify()
                 ? state.getVerify().getBackup().getBackup()
                 : state.getMerge().getBackupId();

@@ -147,7 +147,7 @@ public final class ScheduleActions {
                         .equals(record.getSchedule().getRepository().getRepositoryId())) {
             return false;
         }
-        String damagedId = Repositories.getReadBackupId(jobRecord.getState());
+        String damagedId = Repositories.getDamagedBackupId(jobRecord.getState(), job.getFailure().getReason());
         return damagedId.isEmpty()
                 ? job.getFailure().getReason().startsWith(Repositories.NO_INTACT_BACKUP)
                 : damagedId.compareTo(record.getBackup()) >= 0;

@@ -8,6 +8,7 @@ import io.shardfence.coordinator.fixture.StateScript;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.Repositories;
 import io.shardfence.protocol.env.VersionRange;
+import io.shardfence.protocol.wire.BackupEvent;
 import io.shardfence.protocol.wire.BackupScheduleState;
 import io.shardfence.protocol.wire.BackupSpec;
 import io.shardfence.protocol.wire.BackupSummary;
@@ -82,6 +83,24 @@ class ScheduleDamageTest {
     }
 
     @Test
+    void failureThatNamesTheLastBackupWithdrawsItFromVersion9() {
+        Command.Builder finish = Command.newBuilder().setId("finish");
+        finish.getRecordBackupBuilder().setBackup("2").setEvent(BackupEvent.BACKUP_EVENT_FINISH);
+        assertThat(script.runForStatus(finish.build())).isEqualTo(OUTCOME_STATUS_OK);
+
+        failPruneAtNewest("other", "1");
+        setClusterVersion(8);
+        failPruneAtNewest("early", "2");
+        assertThat(script.state.backups.findLastBackup()).isPresent();
+        assertThat(getSchedule().getNeedsFullBackup()).isFalse();
+
+        setClusterVersion(VersionRange.VERSION_9);
+        failPruneAtNewest("last", "2");
+        assertThat(script.state.backups.findLastBackup()).isEmpty();
+        assertThat(getSchedule().getNeedsFullBackup()).isTrue();
+    }
+
+    @Test
     void damageOfReplacedBackupsRequiresNoSecondFullOne() {
         beginJob("merge", true, BeginRepositoryJobCommand.newBuilder().setMerge(MergeSpec.getDefaultInstance()));
         publishBackup(BackupSummary.newBuilder().setBackup("3"));
@@ -121,6 +140,11 @@ class ScheduleDamageTest {
     private void failMerge() {
         beginJob("merge", true, BeginRepositoryJobCommand.newBuilder().setMerge(MergeSpec.getDefaultInstance()));
         failJob("merge", "a file is corrupt");
+    }
+
+    private void failPruneAtNewest(String job, String backupId) {
+        beginPrune(job);
+        failJob(job, Repositories.formatNewestDamage(backupId) + ", so nothing was deleted");
     }
 
     private OutcomeStatus beginPrune(String job) {

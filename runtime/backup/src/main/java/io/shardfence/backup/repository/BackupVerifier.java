@@ -3,12 +3,14 @@ package io.shardfence.backup.repository;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.backup.Failures;
 import io.shardfence.api.backup.RowCounter;
+import io.shardfence.protocol.Repositories;
 import io.shardfence.protocol.wire.BackupManifest;
 import io.shardfence.protocol.wire.BlobReference;
 import io.shardfence.protocol.wire.PartSummary;
 import io.shardfence.protocol.wire.VerifyItem;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,9 +42,34 @@ public final class BackupVerifier {
             return verifyShare(catalog.readManifest(id), item);
         } catch (AdminException e) {
             // A prune deletes the manifest before the files, so their absence is damage only while it exists.
-            throw catalog.listBackupIds().contains(id)
-                    ? e
-                    : Failures.createRetryable("a prune has deleted backup " + id + " during its verification");
+            List<String> ids = catalog.listBackupIds();
+            if (!ids.contains(id)) {
+                throw Failures.createRetryable("a prune has deleted backup " + id + " during its verification");
+            }
+            String newestId = Collections.max(ids);
+            String reason = e.getOutcome().getReason();
+            throw !newestId.equals(id) && sharesDamage(catalog, newestId, reason)
+                    ? Failures.createRejected(reason + "; " + Repositories.formatNewestDamage(newestId) + " too")
+                    : e;
+        }
+    }
+
+    /** Returns whether backup {@code id} has the layer that {@code reason} names, and a quick check of that layer fails. */
+    private boolean sharesDamage(Catalog catalog, String id, String reason) throws IOException, InterruptedException {
+        List<BlobReference> layers;
+        try {
+            layers = catalog.readManifest(id).getLayersList().stream()
+                    .filter(layer -> reason.contains(FileCheck.getDirectory(layer) + "/"))
+                    .toList();
+        } catch (AdminException e) {
+            // A prune may have deleted it since the listing.
+            return false;
+        }
+        try {
+            records.requireNoDamage(FileCheck.checkParts(repository, FileCheck.listParts(repository, layers)));
+            return false;
+        } catch (AdminException e) {
+            return true;
         }
     }
 

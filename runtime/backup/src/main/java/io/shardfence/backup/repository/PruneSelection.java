@@ -41,18 +41,39 @@ final class PruneSelection {
             try {
                 keptById.put(id, catalog.readManifest(id));
             } catch (AdminException e) {
-                if (id.equals(retainedIds.get(retainedIds.size() - 1))) {
-                    throw e;
-                }
                 String damage = catalog.findManifestDamage(id).orElseThrow(() -> e);
+                if (id.equals(retainedIds.get(retainedIds.size() - 1))) {
+                    throw createRefusal(Repositories.formatNewestDamage(id), damage);
+                }
                 manifestDamageById.put(id, damage);
                 warnings.add("warning: keeping the files of all backups up to " + id + ", because " + damage
                         + "; put back a good copy of that file, or add --delete " + id);
             }
         }
         if (!keptById.isEmpty()) {
-            keptById.lastEntry().getValue().getLayersList().forEach(checks::requireFiles);
+            try {
+                keptById.lastEntry().getValue().getLayersList().forEach(checks::requireFiles);
+            } catch (AdminException e) {
+                throw createNewestRefusal(e.getOutcome().getReason());
+            }
         }
+    }
+
+    /**
+     * Throws {@code rejected} if a read has found a file of the newest backup corrupt. {@link #addSubstitutes} ignores a file that the
+     * expired backups share, so the prune would otherwise succeed although no backup may be restorable.
+     */
+    void requireUndamagedNewest() {
+        Optional<String> damage = findNewestDamage();
+        if (damage.isPresent()) {
+            throw createNewestRefusal(damage.get());
+        }
+    }
+
+    private Optional<String> findNewestDamage() {
+        return keptById.isEmpty()
+                ? Optional.empty()
+                : checks.findKnownDamage(keptById.lastEntry().getValue().getLayersList());
     }
 
     /** Returns the retained backups and their substitutes, ascending. */
@@ -157,8 +178,20 @@ final class PruneSelection {
                 .or(() -> damageFinder.apply(layersByIsCopy.getOrDefault(false, List.of())));
     }
 
-    private static AdminException createRefusal(Collection<String> problems) {
-        return Failures.createRejected(Repositories.NO_INTACT_BACKUP + ", so nothing was deleted: "
-                + String.join("; ", problems) + "; run `shardfence backup --full`");
+    private AdminException createRefusal(Collection<String> problems) {
+        return createRefusal(
+                Repositories.NO_INTACT_BACKUP
+                        + findNewestDamage()
+                                .map(unused -> ", and " + Repositories.formatNewestDamage(keptById.lastKey()))
+                                .orElse(""),
+                String.join("; ", problems));
+    }
+
+    private AdminException createNewestRefusal(String damage) {
+        return createRefusal(Repositories.formatNewestDamage(keptById.lastKey()), damage);
+    }
+
+    private static AdminException createRefusal(String summary, String details) {
+        return Failures.createRejected(summary + ", so nothing was deleted: " + details + "; run `shardfence backup --full`");
     }
 }

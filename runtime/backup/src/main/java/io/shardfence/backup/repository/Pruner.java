@@ -33,7 +33,7 @@ public final class Pruner {
 
     /**
      * Selects for deletion the backups that are neither pinned nor retained in their history, and those in {@code spec.delete} with their
-     * pins. It writes only verification records, and fails if the newest backup lacks a file, or as {@link PruneSelection} does. This process
+     * pins. It writes only verification records, and fails if the newest backup is damaged, or as {@link PruneSelection} does. This process
      * runs the checks.
      */
     public PrunePlan planPrune(PruneSpec spec, Consumer<String> notices) throws IOException, InterruptedException {
@@ -97,6 +97,7 @@ public final class Pruner {
                         selection.requireReplacement(id);
                     }
                 }
+                selection.requireUndamagedNewest();
                 newestIds.addAll(selection.listKeptIds());
                 warnings.addAll(selection.listWarnings());
             }

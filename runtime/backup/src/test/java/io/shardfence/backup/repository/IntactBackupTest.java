@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.shardfence.backup.store.ObjectStore;
 import io.shardfence.protocol.ChunkSpace;
+import io.shardfence.protocol.Repositories;
 import io.shardfence.protocol.env.BackupWorkers.CutPage;
 import io.shardfence.protocol.env.BackupWorkers.CutSource;
 import io.shardfence.protocol.env.VersionRange;
@@ -205,6 +206,36 @@ class IntactBackupTest {
         verifyBackup(newestId, VerifySpec.newBuilder().setOnlyNew(true));
         assertThat(findBaseDamage()).isEmpty();
         assertThat(catalog.pruneBackups(2, List.of()).getDeletedList()).containsExactly(intactId);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void damageOfAnOlderBackupConcernsTheNewestOnlyIfThatSharesTheFile(boolean isNewestFull) throws Exception {
+        String olderId = addBackup(false);
+        String newestId = addBackup(isNewestFull);
+        flipBit(olderId);
+
+        assertThatThrownBy(() -> verifyBackup(olderId, VerifySpec.newBuilder()))
+                .hasMessageContaining("is corrupt")
+                .matches(e -> e.getMessage().contains(Repositories.formatNewestDamage(newestId)) != isNewestFull);
+        if (isNewestFull) {
+            assertThat(catalog.pruneBackups(1, List.of()).getDeletedList()).containsExactly(olderId);
+        } else {
+            assertThatThrownBy(() -> catalog.pruneBackups(1, List.of()))
+                    .hasMessageContaining(Repositories.formatNewestDamage(newestId));
+            assertThat(catalog.listBackupIds()).containsExactly(olderId, newestId);
+        }
+    }
+
+    @Test
+    void pruneThatWouldDeleteTheLastIntactBackupNamesTheNewest() throws Exception {
+        addBackup(false);
+        String newestId = addBackup(false);
+        flipBit(newestId);
+
+        assertThatThrownBy(() -> catalog.pruneBackups(1, List.of()))
+                .hasMessageContaining(Repositories.NO_INTACT_BACKUP)
+                .hasMessageContaining(Repositories.formatNewestDamage(newestId));
     }
 
     @Test
