@@ -54,15 +54,11 @@ None of these has been reproduced.
 
 | Area | Fault |
 |---|---|
-| Backup | No backup runs during a full one. The files of a killed `backup merge --local` [stay](bugs/backups-9.md) as long as its layer. |
 | Backup | Verifications and merges follow `--server-rate`, but not the latency budget. An export runs on one thread. |
-| Loads | `import` and `restore DIR` need their command until the end. Each segment of an import fails its shard's open watches. |
-| Backup | The first backup of a recreated cluster, or after a loss of all coordinators below cluster version 9, cannot notice a mount that is missing on every machine. |
-| Prune | One server deletes the files, and the job shows no progress while the servers read. A schedule reads an older kept backup again only when it deletes the one before it. Files of interrupted uploads stay while their layer is needed. |
+| Prune | One server deletes the files, and the job shows no progress while the servers read. |
 | Backup | A cut needs all shards within one pause. With 10,000 shards on one overloaded machine, 7 of 8 default backups got theirs, and up to 2.4% of the RESP writes timed out meanwhile. The eighth exited 75. |
 | Backup | One write took 400 ms during `backup --output` at 400 shards; the cause is unknown. |
 | Backup | Each task that collects an increment's parts decodes all base layers, which is [quadratic in the shards](bugs/extreme-1.md). One increment after a split took 100 s for 4,000 shards, where the full backup took 28. |
-| Backup | Two live clusters with one cluster id can [share a repository](bugs/small-faults.md). |
 | Manual | It has about 35,000 words, against an aim of 30,000. |
 
 ## Missed targets

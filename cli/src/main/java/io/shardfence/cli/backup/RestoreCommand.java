@@ -146,10 +146,7 @@ public final class RestoreCommand extends ChangeCommand {
                 ShardfenceClient client = ShardfenceClient.connect(getClusterFile(), getTimeout())) {
             result = Restore.restoreBackup(admin, client, snapshots, getId("restore"));
         }
-        return reportResult(
-                result,
-                tree,
-                verb -> BackupReports.formatSummary(verb, source, backup));
+        return reportResult(result, tree, verb -> BackupReports.formatSummary(verb, source, backup));
     }
 
     private int restoreRepository(AdminClient admin) throws IOException, InterruptedException {

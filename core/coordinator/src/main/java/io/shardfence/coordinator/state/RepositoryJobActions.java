@@ -127,7 +127,8 @@ final class RepositoryJobActions {
             state.schedule.onJobEnded(active.job, active.repositoryJob);
         } else if (step.hasFailure()) {
             if (step.getFailure().getStatus() == OutcomeStatus.OUTCOME_STATUS_REJECTED) {
-                state.backups.recordDamage(Repositories.getDamagedBackupId(record.getState(), step.getFailure().getReason()));
+                state.backups.recordDamage(Repositories.getDamagedBackupId(
+                        record.getState(), step.getFailure().getReason()));
             }
             failJob(active, step.getFailure());
         }

@@ -147,7 +147,8 @@ public final class ScheduleActions {
                         .equals(record.getSchedule().getRepository().getRepositoryId())) {
             return false;
         }
-        String damagedId = Repositories.getDamagedBackupId(jobRecord.getState(), job.getFailure().getReason());
+        String damagedId = Repositories.getDamagedBackupId(
+                jobRecord.getState(), job.getFailure().getReason());
         return damagedId.isEmpty()
                 ? job.getFailure().getReason().startsWith(Repositories.NO_INTACT_BACKUP)
                 : damagedId.compareTo(record.getBackup()) >= 0;

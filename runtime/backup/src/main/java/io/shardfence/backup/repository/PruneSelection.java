@@ -192,6 +192,7 @@ final class PruneSelection {
     }
 
     private static AdminException createRefusal(String summary, String details) {
-        return Failures.createRejected(summary + ", so nothing was deleted: " + details + "; run `shardfence backup --full`");
+        return Failures.createRejected(
+                summary + ", so nothing was deleted: " + details + "; run `shardfence backup --full`");
     }
 }
