@@ -36,7 +36,10 @@ class ModelCommandTest {
         assertThat(searches)
                 .filteredOn(search -> search.get("complete").asBoolean())
                 .isNotEmpty()
-                .allMatch(search -> search.get("state_count").asLong() > 1000);
+                // The model of deferred-correction has only five booleans. Its two races show that it is not vacuous.
+                .allMatch(search -> search.get("name").asText().equals("deferred-correction")
+                        ? search.get("state_count").asLong() == 19
+                        : search.get("state_count").asLong() > 1000);
         assertThat(searches)
                 .filteredOn(search -> search.get("violation").isTextual())
                 .hasSize(Goal.values().length);
