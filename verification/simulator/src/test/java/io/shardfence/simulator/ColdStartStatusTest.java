@@ -2,7 +2,6 @@ package io.shardfence.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.wire.StatusReply;
 import io.shardfence.simulator.cluster.ClusterShape;
@@ -22,9 +21,7 @@ class ColdStartStatusTest extends OutageScenario {
 
         assertThat(status.getUnavailableShardCount()).isEqualTo(status.getShardCount());
         assertThat(status.getWaitingGroupsList()).isNotEmpty();
-        KnownBugs.expectFailure(
-                "resume-2",
-                () -> assertThat(status.getProblemsList())
-                        .noneMatch(problem -> problem.getReason().startsWith(Groups.FORMING_REASON)));
+        assertThat(status.getProblemsList())
+                .noneMatch(problem -> problem.getReason().startsWith(Groups.FORMING_REASON));
     }
 }

@@ -385,9 +385,13 @@ public record HealthQueries(LeaderContext context, HealthProber prober) {
                 group == Groups.COORDINATOR ? null : ranges.findRefusal(group).orElse(null));
     }
 
-    /** A shard serves from its first directive on. The fence of a recovery resets its sequence, but not that. */
+    /**
+     * A shard serves from its first directive on. The fence of a recovery resets its sequence, but not that. The sequence is unknown if the
+     * shard has not reported to this process.
+     */
     private boolean isForming(int shard) {
         return context.state().recovery.isUnfinished()
+                        || context.reports().getReport(shard).getReportNumber() == 0
                 ? context.state().getTopology().getShards(shard).getStatus() == ShardStatus.SHARD_STATUS_FORMING
                 : context.reports().getReport(shard).getSequence() == 0;
     }
