@@ -6,6 +6,8 @@ public final class Limits {
     public static final int MAX_VALUE_BYTES = 1 << 20;
     /** The steps of a transaction that is logged, and separately its watches. */
     public static final int MAX_STEP_COUNT = 1_024;
+    /** The steps and watches of any transaction that is decoded. It exceeds the keys that fit into one {@code getAll}. */
+    public static final int MAX_DECODED_STEP_COUNT = 650_000;
     /** The rows whose values every replica reads before it applies one transaction. */
     public static final int MAX_READ_VALUE_COUNT = 64;
     /** Of a RESP command's arguments, of the keys and values that a transaction writes, and of the values that a read transaction returns. */

@@ -72,7 +72,6 @@ public final class Transactions {
     public static boolean isValid(Operation operation, int clusterVersion) {
         Transaction transaction = parseTransaction(operation.getValue());
         return transaction != null
-                && UnknownFields.findField(transaction) == null
                 // A leader of version 8 counts both steps of an unconditional delete.
                 && (clusterVersion >= VersionRange.VERSION_9
                         || isRead(operation.getKind())
@@ -80,15 +79,30 @@ public final class Transactions {
                 && findViolation(operation.getKind(), operation.getKey(), transaction) == null;
     }
 
-    /** Returns null if {@code value} is malformed. */
+    /**
+     * Returns null if {@code value} is malformed, has an unknown field, or exceeds {@link Limits#MAX_DECODED_STEP_COUNT}. It scans
+     * the bytes first, because the parser turns 2 bytes of a step or of an unknown group into 70 to 200 bytes of heap.
+     */
     public static @Nullable Transaction parseTransaction(ByteString value) {
         try {
+            if (UnknownFields.findField(Transaction.getDescriptor(), value.newCodedInput()) != null
+                    || countFields(value.newCodedInput()) > Limits.MAX_DECODED_STEP_COUNT) {
+                return null;
+            }
             CodedInputStream input = value.newCodedInput();
             input.enableAliasing(true);
             return Transaction.parseFrom(input);
         } catch (IOException e) {
             return null;
         }
+    }
+
+    private static int countFields(CodedInputStream input) throws IOException {
+        int fieldCount = 0;
+        for (int tag; (tag = input.readTag()) != 0; fieldCount++) {
+            input.skipField(tag);
+        }
+        return fieldCount;
     }
 
     /** Returns why an operation of {@code kind} and {@code key} cannot carry {@code transaction}, or null if it can. */

@@ -65,7 +65,7 @@ public final class UnknownFields {
         return (T) builder.build();
     }
 
-    private static @Nullable String findField(Descriptor type, CodedInputStream input) throws IOException {
+    static @Nullable String findField(Descriptor type, CodedInputStream input) throws IOException {
         for (int tag; (tag = input.readTag()) != 0; ) {
             FieldDescriptor field = type.findFieldByNumber(WireFormat.getTagFieldNumber(tag));
             int wireType = WireFormat.getTagWireType(tag);

@@ -31,6 +31,8 @@ final class ReadTransaction {
     /** Above what the store adds to a key and its value. */
     private static final int ROW_OVERHEAD_BYTES = 64;
 
+    private static final int DECODED_STEP_BYTES = 128;
+
     private final ShardState state;
     private final ReadScheduler scheduler;
     private final StoreReads storeReads;
@@ -40,6 +42,8 @@ final class ReadTransaction {
     private final List<ByteString> keys;
     /** A read that ends early therefore has values above the operation's limit. */
     private final int maxPageBytes;
+    /** Adds the steps that repeat a key, which need heap but no space in the page. */
+    private final int reservedBytes;
 
     ReadTransaction(
             ShardState state,
@@ -59,6 +63,7 @@ final class ReadTransaction {
                 read.getMaxValueBytes() > 0 ? Math.min(read.getMaxValueBytes(), maxResultBytes) : maxResultBytes;
         maxPageBytes = resultLimit
                 + keys.stream().mapToInt(key -> key.size() + ROW_OVERHEAD_BYTES).sum();
+        reservedBytes = maxPageBytes + (transaction.getStepsCount() - keys.size()) * DECODED_STEP_BYTES;
     }
 
     /** Runs {@code fallback} instead of answering if the tag changes during the read, or a row is damaged or beyond the limit. */
@@ -66,11 +71,11 @@ final class ReadTransaction {
         List<RowAddress> addresses = keys.stream().map(row::withKey).toList();
         long changeCount = state.getChangeCount(row.position());
         ResultCode absenceRefusal = findAbsenceRefusal(row);
-        scheduler.beginTransactionRead(maxPageBytes);
+        scheduler.beginTransactionRead(reservedBytes);
         Consumer<List<byte @Nullable []>> onValues = values -> {
             RowPage page = state.getChangeCount(row.position()) == changeCount ? decodeRows(addresses, values) : null;
             if (page == null) {
-                scheduler.endTransactionRead(maxPageBytes, 0);
+                scheduler.endTransactionRead(reservedBytes, 0);
                 fallback.run();
             } else {
                 finishRead(createAnswer(page, absenceRefusal));
@@ -88,7 +93,7 @@ final class ReadTransaction {
     void readSnapshot(RowAddress row) {
         ResultCode absenceRefusal = findAbsenceRefusal(row);
         RowSnapshot snapshot = state.openSnapshot(state.getOwnership().getOwnedExtents(row.chunk(), row.chunk() + 1));
-        scheduler.beginTransactionRead(maxPageBytes);
+        scheduler.beginTransactionRead(reservedBytes);
         Consumer<Result> finish = result -> {
             snapshot.close();
             finishRead(result);
@@ -137,7 +142,7 @@ final class ReadTransaction {
     }
 
     private void finishRead(Result result) {
-        scheduler.endTransactionRead(maxPageBytes, result.getValue().size());
+        scheduler.endTransactionRead(reservedBytes, result.getValue().size());
         scheduler.recordReadBytes(result.getValue().size() + keys.size() * ROW_OVERHEAD_BYTES);
         onResult.accept(result);
     }
