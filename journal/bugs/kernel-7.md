@@ -6,7 +6,7 @@
 
 **Cause.** `HealthQueries` judged a shard by its members, and never read the disputes in its report.
 
-**Fix.** A shard with a dispute that blocks reads, or with an [incomplete range](known-12.md), is a problem of severity `refuses_rows`. `health` fails, `status` and the page say "partly unavailable",
+**Fix.** A shard with a dispute that blocks reads, or with an [incomplete range](known-12.md), is a problem with `refuses_rows` (at first a severity: see [callers-2](callers-2.md)). `health` fails, `status` and the page say "partly unavailable",
 and a removal names the dispute as its wait. The shard's spare replicas are counted as before, so `node can-restart` does not block the repair of a machine.
 
 **Test.** `ScrubTest.withoutAMajorityNothingIsDiscardedAndStatusSaysSoUntilACleanPass`. The removal's text has no test.

@@ -2,7 +2,6 @@ package io.shardfence.cli.query;
 
 import io.shardfence.cli.support.Text;
 import io.shardfence.protocol.wire.GroupProblem;
-import io.shardfence.protocol.wire.Severity;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -18,8 +17,8 @@ final class ProblemText {
         problems.stream()
                 .limit(MAX_LISTED_PROBLEMS)
                 .forEach(problem -> text.append("\n  ")
-                        .append(Text.escapeUnprintable(problem.getGroup() + " "
-                                + describeSeverity(problem.getSeverity()) + ": " + problem.getReason())));
+                        .append(Text.escapeUnprintable(
+                                problem.getGroup() + " " + describeSeverity(problem) + ": " + problem.getReason())));
         if (totalCount > MAX_LISTED_PROBLEMS) {
             text.append("\n  and " + (totalCount - MAX_LISTED_PROBLEMS) + " more; `shard list` shows every shard");
         }
@@ -33,11 +32,13 @@ final class ProblemText {
                 .map(Text::escapeUnprintable);
     }
 
-    private static String describeSeverity(Severity severity) {
-        return switch (severity) {
+    private static String describeSeverity(GroupProblem problem) {
+        if (problem.getRefusesRows()) {
+            return "is partly unavailable";
+        }
+        return switch (problem.getSeverity()) {
             case SEVERITY_UNAVAILABLE -> "is unavailable";
             case SEVERITY_NO_SPARE -> "has no spare replica";
-            case SEVERITY_REFUSES_ROWS -> "is partly unavailable";
             default -> "is degraded";
         };
     }

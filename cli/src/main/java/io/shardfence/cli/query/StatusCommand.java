@@ -125,8 +125,7 @@ public final class StatusCommand extends ClusterCommand {
                     + problems;
         }
         if (status.getUnavailableShardCount() == 0
-                && status.getProblemsList().stream()
-                        .anyMatch(problem -> problem.getSeverity() == Severity.SEVERITY_REFUSES_ROWS)) {
+                && status.getProblemsList().stream().anyMatch(problem -> problem.getRefusesRows())) {
             return "partly unavailable: requests for some rows fail" + problems;
         }
         String summary = status.getUnavailableShardCount() > 0

@@ -61,6 +61,16 @@ class WebPageDetailsTest {
     }
 
     @Test
+    void labelsAShardThatRefusesRows() throws Exception {
+        shards.getShardsBuilder(1).setProblem("a range has lost rows").setRefusesRows(true);
+
+        Document page = openPage();
+
+        assertThat(page.select("#problems").text()).contains("Partly unavailable", "shard 1", "a range has lost rows");
+        assertThat(page.select("#shards").text()).contains("Partly unavailable").doesNotContain("Degraded");
+    }
+
+    @Test
     void refreshesTheDetailOfTheSelectedBar() throws Exception {
         openPage();
         browser.clickElement("#load rect.bytes[data-key='2']");

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public enum ProtoBinder {
     /** For requests: refuses unknown fields, negative numbers and unpaired surrogates. */
     STRICT,
-    /** For replies: ignores the fields that a newer server added. */
+    /** For replies: ignores the fields that a newer server added, and reads its new enum values as the unspecified one. */
     LENIENT;
 
     private static final int POSITION_DIGITS = 16;
@@ -149,6 +149,9 @@ public enum ProtoBinder {
                 return candidate;
             }
             names.add(name);
+        }
+        if (this == LENIENT) {
+            return field.getEnumType().getValues().get(0);
         }
         throw createTypeError(field, "one of " + names.subList(1, names.size()), value);
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import io.shardfence.protocol.wire.CommandReply;
+import io.shardfence.protocol.wire.GroupProblem;
 import io.shardfence.protocol.wire.HistoryReply;
 import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.Outcome;
@@ -53,6 +54,16 @@ class JsonFormTest {
                         .bindFields(Json.parseObject(body), CommandReply.newBuilder())
                         .getId())
                 .isEqualTo("a");
+    }
+
+    @Test
+    void replyFromNewerServerMayHaveUnknownEnumValues() {
+        byte[] body = "{\"severity\":\"added_later\",\"reason\":\"r\"}".getBytes(StandardCharsets.UTF_8);
+
+        assertThat(ProtoBinder.LENIENT
+                        .bindFields(Json.parseObject(body), GroupProblem.newBuilder())
+                        .build())
+                .isEqualTo(GroupProblem.newBuilder().setReason("r").build());
     }
 
     @Test

@@ -53,7 +53,8 @@ final class RefusalHandler {
     }
 
     void onRefusal(int peer, PendingOperation operation, Result result, long nowMs) {
-        switch (result.getCode()) {
+        ResultCode code = result.getIsIncompleteRange() ? ResultCode.RESULT_CODE_INCOMPLETE_RANGE : result.getCode();
+        switch (code) {
             case RESULT_CODE_NOT_LEADER, RESULT_CODE_LEADERSHIP_LOST -> {
                 if (result.getCode() == ResultCode.RESULT_CODE_LEADERSHIP_LOST) {
                     operation.ambiguousAttemptCount++;
@@ -76,19 +77,18 @@ final class RefusalHandler {
                 operations.retryOperation(
                         operation, "received a request that does not match its checksum", MIN_RETRY_DELAY_MS, nowMs);
             case RESULT_CODE_COMPARING_REPLICAS ->
-                operations.retryOperation(
-                        operation, Disputes.describeRefusal(result.getCode()), OVERLOAD_BACKOFF_MS, nowMs);
+                operations.retryOperation(operation, Disputes.describeRefusal(code), OVERLOAD_BACKOFF_MS, nowMs);
             case RESULT_CODE_INCOMPLETE_RANGE -> {
                 // An earlier release refuses the field, so only a shard that has sent this code gets it.
                 if (operation.isWrite() && operations.isImporting() && !operation.isImport) {
                     operation.isImport = true;
-                    operations.retryOperation(operation, Disputes.describeRefusal(result.getCode()), 0, nowMs);
+                    operations.retryOperation(operation, Disputes.describeRefusal(code), 0, nowMs);
                 } else {
-                    operations.failOperation(operation, Status.UNAVAILABLE, Disputes.describeRefusal(result.getCode()));
+                    operations.failOperation(operation, Status.UNAVAILABLE, Disputes.describeRefusal(code));
                 }
             }
             case RESULT_CODE_REPLICAS_DIFFER ->
-                operations.failOperation(operation, Status.UNAVAILABLE, Disputes.describeRefusal(result.getCode()));
+                operations.failOperation(operation, Status.UNAVAILABLE, Disputes.describeRefusal(code));
             case RESULT_CODE_STALE_EPOCH -> onStaleEpoch(operation, nowMs);
             case RESULT_CODE_UNAVAILABLE -> onUnavailable(operation, result, nowMs);
             case RESULT_CODE_UNCONFIRMED -> {

@@ -59,7 +59,9 @@ class IncompleteRangesTest {
         assertThat(checkHealth().getOk()).isFalse();
         assertThat(checkHealth().getProblemsList()).singleElement().satisfies(problem -> {
             assertThat(problem.getGroup()).isEqualTo("shard 1");
-            assertThat(problem.getSeverity()).isEqualTo(Severity.SEVERITY_REFUSES_ROWS);
+            assertThat(problem.getRefusesRows()).isTrue();
+            // Release 0.7.0 cannot parse a reply with any other severity.
+            assertThat(problem.getSeverity()).isIn(Severity.SEVERITY_NO_SPARE, Severity.SEVERITY_DEGRADED);
         });
         assertThat(script.simulation.readStatus().getWarningsList())
                 .anyMatch(warning -> warning.endsWith("repair accept-loss --range " + LOST_RANGE));

@@ -18,7 +18,6 @@ import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.SalvageRows;
 import io.shardfence.protocol.wire.ScrubProgress;
 import io.shardfence.protocol.wire.ScrubStatus;
-import io.shardfence.protocol.wire.Severity;
 import io.shardfence.protocol.wire.StartScrubCommand;
 import io.shardfence.raft.RaftLimits;
 import io.shardfence.raft.RaftOptions;
@@ -195,8 +194,7 @@ class ScrubTest extends ReplicaScenario {
         assertThat(conflict.getConflictingShardCount()).isEqualTo(1);
         assertThat(conflict.getProblemsList()).singleElement().asString().contains("shard 0", "without a majority");
         assertThat(getServers().stream().map(ScrubTest::readRows)).containsExactlyElementsOf(rows);
-        assertThat(simulation.readStatus().getProblemsList())
-                .anyMatch(problem -> problem.getSeverity() == Severity.SEVERITY_REFUSES_ROWS);
+        assertThat(simulation.readStatus().getProblemsList()).anyMatch(problem -> problem.getRefusesRows());
         AdminReply health = simulation.awaitResult(callback -> simulation
                 .getCluster()
                 .startClient()

@@ -185,12 +185,11 @@ final class GroupCondition {
                         reasons.add(nodeNames.apply(member.getNode()) + " does not hear " + nodeNames.apply(other))));
         Severity severity = !isAvailable()
                 ? Severity.SEVERITY_UNAVAILABLE
-                : refusesRows()
-                        ? Severity.SEVERITY_REFUSES_ROWS
-                        : getSpareCount() == 0 ? Severity.SEVERITY_NO_SPARE : Severity.SEVERITY_DEGRADED;
+                : getSpareCount() == 0 ? Severity.SEVERITY_NO_SPARE : Severity.SEVERITY_DEGRADED;
         return GroupProblem.newBuilder()
                 .setGroup(Groups.formatName(group))
                 .setSeverity(severity)
+                .setRefusesRows(isAvailable() && refusesRows())
                 .setReason(String.join("; ", reasons))
                 .build();
     }

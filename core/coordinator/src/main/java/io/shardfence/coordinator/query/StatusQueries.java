@@ -27,6 +27,7 @@ import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.DiskReport;
+import io.shardfence.protocol.wire.GroupProblem;
 import io.shardfence.protocol.wire.Hold;
 import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.MoveSummary;
@@ -363,7 +364,8 @@ public record StatusQueries(
                         .filter(TrackedCopy::holdsSlot)
                         .count());
         if (health.isImpaired(condition)) {
-            summary.setProblem(condition.describeProblem(this::getNodeName).getReason());
+            GroupProblem problem = condition.describeProblem(this::getNodeName);
+            summary.setProblem(problem.getReason()).setRefusesRows(problem.getRefusesRows());
         }
         int leaderNode = context.reports().getLeaderNode(id);
         return leaderNode == 0

@@ -92,6 +92,9 @@ public final class ClientReplies {
         }
 
         countResult(result.getCode());
+        if (result.getCode() == ResultCode.RESULT_CODE_INCOMPLETE_RANGE) {
+            result.setCode(ResultCode.RESULT_CODE_REPLICAS_DIFFER).setIsIncompleteRange(true);
+        }
         if (result.getCode() == ResultCode.RESULT_CODE_OK || result.getCode() == ResultCode.RESULT_CODE_NO_MATCH) {
             latencies.recordOperation(!pending.isRead(), 1000 * (scheduler.getNowMs() - pending.arrivalMs()), false);
         }

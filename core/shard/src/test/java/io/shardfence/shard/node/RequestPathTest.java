@@ -25,6 +25,7 @@ import io.shardfence.shard.context.Proposals;
 import io.shardfence.shard.request.PendingOperation;
 import io.shardfence.shard.state.PrefetchBudget;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -278,6 +279,45 @@ class RequestPathTest {
 
         assertThat(leader.awaitResult(last).getCode()).isEqualTo(ResultCode.RESULT_CODE_NO_REPLY_SPACE);
         assertThat(500 - results.size()).isEqualTo(32);
+    }
+
+    /** Each read returns at most 1 byte, but its repeated steps count as 4 MiB. */
+    @Test
+    void readTransactionsInTheStoreAreLimitedByTheirRepeatedSteps() {
+        for (int index = 0; index < 100; index++) {
+            leader.runOperation(createOperation(OperationKind.OPERATION_KIND_GET, KEY, ByteString.EMPTY));
+        }
+        var unused = server.disk.stallReads(TIMEOUT_MS);
+        results.clear();
+        ByteString read = Transaction.newBuilder()
+                .addAllSteps(Collections.nCopies(32_769, Steps.createStep(OperationKind.OPERATION_KIND_GET, KEY)))
+                .build()
+                .toByteString();
+        for (int index = 0; index < 120; index++) {
+            server.sendOperation(
+                    leader.shard,
+                    createOperation(OperationKind.OPERATION_KIND_READ_TRANSACTION, KEY, read).toBuilder()
+                            .setMaxValueBytes(1)
+                            .build());
+        }
+        Operation last = createOperation(OperationKind.OPERATION_KIND_GET, KEY, ByteString.EMPTY);
+
+        assertThat(leader.runOperation(last).getCode()).isEqualTo(ResultCode.RESULT_CODE_NO_REPLY_SPACE);
+        assertThat(121 - results.size()).isEqualTo(32);
+    }
+
+    @Test
+    void refusalInAnIncompleteRangeHasACodeOfThePreviousRelease() {
+        Operation write = createOperation(OperationKind.OPERATION_KIND_DELETE, KEY, ByteString.EMPTY);
+
+        server.context
+                .replies()
+                .sendResult(
+                        sendUnconfirmed(write), Result.newBuilder().setCode(ResultCode.RESULT_CODE_INCOMPLETE_RANGE));
+
+        Result result = leader.awaitResult(write);
+        assertThat(result.getCode()).isEqualTo(ResultCode.RESULT_CODE_REPLICAS_DIFFER);
+        assertThat(result.getIsIncompleteRange()).isTrue();
     }
 
     private List<Operation> sendGetAndDeletes(int count, int maxValueBytes) {

@@ -14,6 +14,7 @@ const SEVERITY_ORDER = ['critical', 'warning', 'neutral', 'ok'];
 /** @type {Record<string, Condition>} */
 const GROUP_CONDITIONS = {
   unavailable: { severity: 'critical', label: 'Unavailable' },
+  refuses_rows: { severity: 'critical', label: 'Partly unavailable' },
   no_spare: { severity: 'warning', label: 'No spare replica' },
   degraded: { severity: 'warning', label: 'Degraded' },
 };
@@ -34,6 +35,7 @@ export function compareSeverity(left, right) {
 /** @param {Reply} shard @returns {Condition} */
 export function getShardCondition(shard) {
   if (!shard.available) return GROUP_CONDITIONS.unavailable;
+  if (shard.refuses_rows) return GROUP_CONDITIONS.refuses_rows;
   if (shard.problem) return shard.spare_replica_count < 1 ? GROUP_CONDITIONS.no_spare : GROUP_CONDITIONS.degraded;
   return { severity: 'ok', label: 'Available' };
 }
@@ -78,7 +80,7 @@ function summarizeNodes(nodes, condition) {
 /** @param {Cluster} cluster @param {Problem[]} listed @returns {Problem[]} what `health` reports, unless a listed problem already says so */
 function describeHealthCheck({ status, health }, listed) {
   if (!health) return [];
-  const failingLabels = [GROUP_CONDITIONS.unavailable.label, GROUP_CONDITIONS.no_spare.label];
+  const failingLabels = [GROUP_CONDITIONS.unavailable.label, GROUP_CONDITIONS.refuses_rows.label, GROUP_CONDITIONS.no_spare.label];
   const isExplained = health.ok || (!status.rolled_back && listed.some(({ label }) => failingLabels.includes(label)));
   const reasons = health.problems.slice(0, MAX_LISTED_REASONS).map((/** @type {Reply} */ { group, reason }) => `${group}: ${reason}`);
   const failures = isExplained ? [] : [{ severity: status.rolled_back ? 'critical' : 'warning', label: 'Not healthy', subject: '', detail: [health.summary, ...reasons].join('\n') }];
@@ -98,6 +100,7 @@ export function findProblems(cluster) {
   const { status, nodes } = cluster;
   const summaries = [
     ...summarizeShards(cluster, GROUP_CONDITIONS.unavailable),
+    ...summarizeShards(cluster, GROUP_CONDITIONS.refuses_rows),
     ...Object.values(NODE_CONDITIONS).flatMap((condition) => summarizeNodes(nodes, condition)),
     ...status.problems.filter((/** @type {Reply} */ problem) => problem.group === 'coordinator').map((/** @type {Reply} */ problem) =>
       ({ ...GROUP_CONDITIONS[problem.severity], subject: 'coordinators', detail: problem.reason })),

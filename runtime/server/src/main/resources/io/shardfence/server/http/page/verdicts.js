@@ -31,7 +31,7 @@ export function assessAvailability(status) {
   if (status.unavailable_shard_count > 0) {
     return { severity: 'critical', label: 'Unavailable', detail: `${status.unavailable_shard_count} of ${status.shard_count} shards cannot acknowledge a write.` };
   }
-  if (status.problems.some((/** @type {Reply} */ problem) => problem.severity === 'refuses_rows')) {
+  if (status.problems.some((/** @type {Reply} */ problem) => problem.refuses_rows)) {
     return { severity: 'critical', label: 'Partly unavailable', detail: 'Requests fail in a range that has lost rows, or whose replicas differ.' };
   }
   const faults = [
