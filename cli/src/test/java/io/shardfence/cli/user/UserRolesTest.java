@@ -75,6 +75,18 @@ class UserRolesTest {
         }
     }
 
+    @Test
+    void hashOfACredentialFileIsRefusedAsAPassword() throws IOException {
+        String token = logins.file().getCredentials().readOperatorToken();
+        String body = "{\"id\":\"alias\",\"name\":\"alias\",\"role\":\"admin\",\"password_sha256\":\""
+                + Users.hashPassword(token.getBytes(UTF_8)) + "\"}";
+
+        var response = logins.sendHttp("server-1", "/v1/users", token, body);
+
+        assertThat(response.status()).isEqualTo(400);
+        assertThat(response.body()).contains("is that of a credential file");
+    }
+
     @ParameterizedTest
     @CsvSource({
         "admin,true,true,200,200,200",

@@ -94,6 +94,11 @@ public final class Users {
         }
     }
 
+    /** Returns whether {@code sha256} is what a script computes from an unset variable, with {@code printf} or {@code echo}. */
+    public static boolean isEmptyPasswordHash(String sha256) {
+        return sha256.equals(hashPassword(new byte[0])) || sha256.equals(hashPassword(new byte[] {'\n'}));
+    }
+
     /** Returns {@code command}, an add_user or a rotate_user, with the hash of {@code password}. */
     public static Command.Builder setPassword(Command.Builder command, String password) {
         String hash = hashPassword(password.getBytes(StandardCharsets.UTF_8));
@@ -102,11 +107,17 @@ public final class Users {
                 : command.setRotateUser(command.getRotateUser().toBuilder().setPasswordSha256(hash));
     }
 
+    /** Returns the {@code password_sha256} of an add_user or a rotate_user, or else the empty string. */
+    public static String getPasswordHash(Command command) {
+        return command.hasAddUser()
+                ? command.getAddUser().getPasswordSha256()
+                : command.getRotateUser().getPasswordSha256();
+    }
+
     /** Returns whether {@code command} is an add_user or a rotate_user whose password has yet to be generated. */
     public static boolean lacksPassword(Command command) {
-        return (command.hasAddUser() && command.getAddUser().getPasswordSha256().isEmpty())
-                || (command.hasRotateUser()
-                        && command.getRotateUser().getPasswordSha256().isEmpty());
+        return (command.hasAddUser() || command.hasRotateUser())
+                && getPasswordHash(command).isEmpty();
     }
 
     /** Returns {@code reply} with {@code password}, unless its command was refused. One with an unknown outcome may have set it. */

@@ -62,6 +62,11 @@ public final class Authenticator {
         }
     }
 
+    /** Returns whether {@code sha256} is the hash of one of this node's token or password files, also of a retired one. */
+    public synchronized boolean isFileSecretHash(String sha256) {
+        return fileHashes.containsValue(sha256);
+    }
+
     public FailedLogins getFailedLogins() {
         return failedLogins;
     }
@@ -73,7 +78,9 @@ public final class Authenticator {
         // One secret can be in a token file and in resp.password, so each has its own key.
         Principal principal =
                 Users.DEFAULT_RESP_USER.equals(name) ? principals.get(createRespKey(hash)) : principals.get(hash);
+        // An earlier release accepted the hash of a blank password, which is also what a header without a token yields.
         if (principal != null
+                && !new String(password, StandardCharsets.UTF_8).isBlank()
                 && (name == null || name.equals(Users.DEFAULT_RESP_USER) || isNamedUser(principal, name))) {
             return principal;
         }

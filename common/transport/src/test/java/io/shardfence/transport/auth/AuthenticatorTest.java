@@ -128,6 +128,15 @@ class AuthenticatorTest {
         assertThat(failures.toString()).doesNotContain("secret");
     }
 
+    @Test
+    void blankPasswordLogsNobodyIn() {
+        setUser(createPassword(""), createPassword("\n"));
+
+        assertThat(logIn("ada", "")).isNull();
+        assertThat(logIn("ada", "\n")).isNull();
+        assertThat(logIn(null, "")).isNull();
+    }
+
     private Principal logIn(String name, String password) {
         return authenticator.authenticatePassword(Authenticator.Protocol.RESP, name, password.getBytes(UTF_8), "host");
     }

@@ -186,6 +186,8 @@ final class CommandValidator {
     private void checkPasswordHash(String sha256) {
         problems.checkCondition(
                 SHA256.matcher(sha256).matches(), "password_sha256 must be 64 lowercase hexadecimal digits");
+        problems.checkCondition(
+                !Users.isEmptyPasswordHash(sha256), "password_sha256 must not be the hash of an empty password");
     }
 
     void checkDomain(String zone, String host) {

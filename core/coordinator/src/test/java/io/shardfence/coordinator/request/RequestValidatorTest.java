@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shardfence.coordinator.fixture.Specs;
 import io.shardfence.fakes.Commands;
 import io.shardfence.protocol.ChunkSpace;
+import io.shardfence.protocol.Users;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.AuditQuery;
 import io.shardfence.protocol.wire.BeginRestoreCommand;
@@ -20,6 +21,7 @@ import io.shardfence.protocol.wire.RoutePageQuery;
 import io.shardfence.protocol.wire.Settings;
 import io.shardfence.protocol.wire.StartCommand;
 import io.shardfence.protocol.wire.UpdateJobCommand;
+import io.shardfence.protocol.wire.UserRole;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,6 +58,8 @@ class RequestValidatorTest {
                                         .setBackup("b")
                                         .setEventValue(77))
                                 .build())),
+                Map.entry("empty password", createUserAddition("")),
+                Map.entry("empty password", createUserAddition("\n")),
                 Map.entry("id must not be empty", createRequest(Commands.createStop(""))),
                 Map.entry("length of id", createRequest(Commands.createStop("x".repeat(129)))),
                 Map.entry("hold must not contain control", createRequest(Commands.createStop("id", "a\nb"))),
@@ -103,6 +107,12 @@ class RequestValidatorTest {
 
     private static AdminRequest.Builder createRequest(Command command) {
         return AdminRequest.newBuilder().setCommand(command);
+    }
+
+    private static AdminRequest.Builder createUserAddition(String password) {
+        Command.Builder command = Command.newBuilder().setId("id");
+        command.getAddUserBuilder().setName("ada").setRole(UserRole.USER_ROLE_ADMIN);
+        return createRequest(Users.setPassword(command, password).build());
     }
 
     private static AdminRequest.Builder wrapSchedule(DailyWindows.Builder schedule) {

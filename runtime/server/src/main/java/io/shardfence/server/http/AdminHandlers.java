@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Serves the {@link AdminRoutes} by sending each request to the coordinators. */
@@ -34,6 +35,7 @@ record AdminHandlers(
         Supplier<List<WaitingGroup>> waitingGroups,
         QueryGates gates,
         Supplier<List<NodeInfo>> knownNodes,
+        Predicate<String> isFileSecretHash,
         Executor logicExecutor) {
     List<Route> createRoutes() {
         return AdminRoutes.ALL.stream()
@@ -63,6 +65,10 @@ record AdminHandlers(
                 && httpRequest.caller().principal() == null) {
             throw new InvalidInputException(
                     "this cluster has no credentials_directory, so it accepts everyone and has no users; create it with `shardfence init`");
+        } else if (Users.changesUsers(request.getCommand())
+                && isFileSecretHash.test(Users.getPasswordHash(request.getCommand()))) {
+            throw new InvalidInputException(
+                    "password_sha256 is that of a credential file, which would stay valid after `credentials retire`; generate a random password");
         } else if (Users.lacksPassword(request.getCommand())) {
             return sendWithNewPassword(request, timeoutMs);
         } else if (request.getCommand().hasRemoveUser()) {

@@ -21,7 +21,8 @@ public final class EmbeddedHttpServer {
         QueryGates gates = QueryGates.create(channel.eventLoop(), () -> Runnable::run, limits);
         Router router = new Router(
                 new RequestGuard("", "localhost", null),
-                new AdminHandlers(client, List::of, gates, List::of, channel.eventLoop()).createRoutes());
+                new AdminHandlers(client, List::of, gates, List::of, hash -> false, channel.eventLoop())
+                        .createRoutes());
         HttpServer.addHandlers(channel, router, new HttpConnection(channel, limits));
     }
 

@@ -65,11 +65,13 @@ public final class HttpServer implements Listener {
                 savedBackupCommands);
         NodeHandlers nodeHandlers = new NodeHandlers(context, outbox);
         List<Route> routes = new ArrayList<>();
+        ListenerSecurity security = context.security();
         routes.addAll(new AdminHandlers(
                         context.client(),
                         nodeHandlers::getWaitingGroups,
                         gates,
                         () -> context.topology().get().getNodesList(),
+                        hash -> security != null && security.getAuthenticator().isFileSecretHash(hash),
                         context.runtime())
                 .createRoutes());
         routes.add(new ShardChunksHandler(context.client(), gates.large()).createRoute());
@@ -80,7 +82,6 @@ public final class HttpServer implements Listener {
         routes.addAll(new MetricsHandler(context, gates.small()).createRoutes());
         routes.addAll(StaticHandlers.createRoutes(gates.small()));
         routes.add(new CredentialsHandler(context, outbox, Executors.newSingleThreadExecutor(threads)).createRoute());
-        ListenerSecurity security = context.security();
         if (security != null) {
             FailedLoginReporter reporter = new FailedLoginReporter(
                     context.runtime().getEnvironment().scheduler(),
