@@ -65,10 +65,12 @@ final class DataOperations implements RefusalHandler.Operations {
     final AbandonedWrites abandonedWrites;
     private final SetChains chains = new SetChains();
     private final long session;
-    /** In ascending order of sequence, so the first key is the sequence floor. */
+    /** In ascending order of sequence. */
     private final Long2ObjectLinkedOpenHashMap<PendingOperation> pending = new Long2ObjectLinkedOpenHashMap<>();
 
     private long nextSequence = 1;
+    /** No pending write has a lower sequence. */
+    private long sequenceFloor = 1;
 
     private long epoch = 1;
     /** Whether this is the client of a logic thread that has started a router thread. */
@@ -279,7 +281,7 @@ final class DataOperations implements RefusalHandler.Operations {
             OperationKind kind, ByteString key, ByteString value, @Nullable Transaction transaction) {
         if (Transactions.isTransaction(kind)) {
             String violation = transaction == null
-                    ? "the transaction is malformed"
+                    ? "the transaction is malformed, or has over " + Limits.MAX_DECODED_STEP_COUNT + " steps"
                     : Transactions.findViolation(kind, key, transaction);
             if (violation != null) {
                 return DataResult.createFailure(Status.INVALID, violation);
@@ -373,7 +375,7 @@ final class DataOperations implements RefusalHandler.Operations {
                 .setReportsAppliedEntry(reportsAppliedEntries)
                 .setIsImport(operation.isImport)
                 .setSequence(operation.sequence)
-                .setSequenceFloor(pending.firstLongKey())
+                .setSequenceFloor(advanceSequenceFloor())
                 .setAttempt(operation.attempt)
                 .setMapVersion(routes.getMapVersion())
                 .setFirstMapVersion(operation.firstMapVersion)
@@ -386,6 +388,20 @@ final class DataOperations implements RefusalHandler.Operations {
             attempt.setMaxWaitMs((int) Math.max(1, maxWaitMs));
         }
         proofs.addAttempt(node, operation, attempt);
+    }
+
+    /**
+     * Returns the sequence of the oldest pending write, or the next sequence if there is none. Shards keep the record of every
+     * write from the floor on, and a read needs none. Each sequence is passed once.
+     */
+    private long advanceSequenceFloor() {
+        for (; sequenceFloor < nextSequence; sequenceFloor++) {
+            PendingOperation operation = pending.get(sequenceFloor);
+            if (operation != null && operation.isWrite()) {
+                break;
+            }
+        }
+        return sequenceFloor;
     }
 
     @Override

@@ -44,7 +44,7 @@ class ExactlyOnceTest {
     }
 
     @Test
-    void sequenceFloorStaysAtTheOldestPendingOperation() {
+    void sequenceFloorStaysAtTheOldestPendingWrite() {
         cluster.writeKey("slow");
         Sent<Operation> slow = cluster.takeOperation();
         cluster.writeKey("second");
@@ -55,6 +55,16 @@ class ExactlyOnceTest {
         cluster.writeKey("third");
         assertThat(cluster.takeOperation().message().getSequenceFloor())
                 .isEqualTo(second.message().getSequence());
+    }
+
+    @Test
+    void pendingReadDoesNotHoldTheSequenceFloor() {
+        cluster.executeOperation(OperationKind.OPERATION_KIND_GET, "unanswered");
+        cluster.takeOperation();
+        cluster.writeKey("key");
+        Operation write = cluster.takeOperation().message();
+
+        assertThat(write.getSequenceFloor()).isEqualTo(write.getSequence());
     }
 
     @Test

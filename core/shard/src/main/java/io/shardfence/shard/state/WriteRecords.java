@@ -20,8 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The results of writes that their clients may still retry. See journal/decisions/write-deduplication.md for the argument. */
 final class WriteRecords {
+    static final int MAX_RECORD_COUNT = 1 << 17;
+
     private static final int TYPICAL_RECORD_BYTES = 24;
-    private static final int MAX_RECORD_COUNT = 1 << 17;
     /** A result up to this size, such as that of an increment, is not dropped to save space. */
     private static final int MAX_SMALL_VALUE_BYTES = 64;
     /** For all larger results together. Records are kept in memory, and travel in one message with a move. */
