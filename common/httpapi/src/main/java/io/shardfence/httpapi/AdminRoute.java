@@ -57,6 +57,11 @@ public record AdminRoute(String method, PathTemplate path, List<String> fieldPat
                 : List.of(TIMEOUT_FIELD);
     }
 
+    /** A dry run takes the body of its command, and ignores these fields. */
+    boolean takesCommandFields() {
+        return List.of("command", "plan", "node_plan").contains(fieldPath.get(0));
+    }
+
     boolean matchesRequest(AdminRequest request) {
         return findPayload(request) != null;
     }
@@ -80,6 +85,8 @@ public record AdminRoute(String method, PathTemplate path, List<String> fieldPat
             if (fields.get(SCHEDULE_FIELD) instanceof Map<?, ?> schedule && schedule.get("windows") == null) {
                 command.setKeepWindows(true);
             }
+        } else if (takesCommandFields()) {
+            ProtoBinder.STRICT.bindFields(removeFields(fields, COMMAND_FIELDS), Command.newBuilder());
         }
         ProtoBinder.STRICT.bindFields(fields, builders.get(fieldPath.size()));
         for (int depth = fieldPath.size() - 1; depth >= 0; depth--) {

@@ -115,7 +115,7 @@ public final class OpenApi {
 
     private static Input describeInput(AdminRoute route, boolean hasKinds) {
         List<FieldDescriptor> fields = new ArrayList<>(route.getRequestType().getFields());
-        if (route.fieldPath().size() > 1 && route.method().equals("POST")) {
+        if (route.takesCommandFields()) {
             AdminRoute.COMMAND_FIELDS.forEach(
                     name -> fields.add(Command.getDescriptor().findFieldByName(name)));
         }

@@ -46,6 +46,19 @@ class AdminRoutesTest {
     }
 
     @Test
+    void dryRunOfANodeChangeTakesTheBodyOfItsCommand() {
+        List<AdminRoute> routes = AdminRoutes.ALL.stream()
+                .filter(route -> route.path().template().equals("/v1/nodes/plan"))
+                .toList();
+        byte[] body = "{\"id\":\"a\",\"caller\":\"b\",\"remove\":\"server-1\"}".getBytes(UTF_8);
+
+        assertThat(AdminRoutes.decodeRequest(routes, Json.parseObject(body))
+                        .getNodePlan()
+                        .getRemove())
+                .isEqualTo("server-1");
+    }
+
+    @Test
     void everyCommandAndQueryHasARoute() {
         Stream<String> commands = getKinds(Command.getDescriptor())
                 // Nodes write these audit records themselves.
