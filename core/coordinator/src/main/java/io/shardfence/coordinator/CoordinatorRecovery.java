@@ -1,6 +1,7 @@
 package io.shardfence.coordinator;
 
 import io.shardfence.coordinator.leader.Leader;
+import io.shardfence.coordinator.recovery.RecentLeaders;
 import io.shardfence.coordinator.recovery.RecoveryDriver;
 import io.shardfence.coordinator.request.LocalReplica;
 import io.shardfence.coordinator.state.ClusterState;
@@ -35,6 +36,7 @@ final class CoordinatorRecovery {
     private final Bootstrap bootstrap;
     private final Supplier<@Nullable LocalReplica> local;
     private final Runnable foundGroup;
+    private final RecentLeaders recentLeaders;
     private @Nullable RecoveryDriver driver;
     private long scheduledHistoryId;
 
@@ -50,6 +52,7 @@ final class CoordinatorRecovery {
         this.bootstrap = bootstrap;
         this.local = local;
         this.foundGroup = foundGroup;
+        recentLeaders = new RecentLeaders(env);
     }
 
     /** Takes a request while no other node leads. A retryable reply only says what it waits for. */
@@ -112,6 +115,9 @@ final class CoordinatorRecovery {
         RecoveryDriver current = findDriver();
         LocalReplica replica = local.get();
         ClusterState state = replica == null ? null : replica.getState();
+        if (replica != null && state != null) {
+            recentLeaders.recordLeader(replica.getReplica().getLeader());
+        }
         if (current == null || state == null) {
             return;
         }
@@ -128,7 +134,7 @@ final class CoordinatorRecovery {
         if (!(replica instanceof CoordinatorMachine) || !replica.getReplica().isLeader()) {
             driver = null;
         } else if (driver == null || driver.getTerm() != replica.getReplica().getTerm()) {
-            driver = new RecoveryDriver(host, replica.getReplica(), replica::getState);
+            driver = new RecoveryDriver(host, replica.getReplica(), replica::getState, recentLeaders);
         }
         return driver;
     }

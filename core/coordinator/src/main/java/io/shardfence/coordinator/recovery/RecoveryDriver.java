@@ -21,6 +21,7 @@ import io.shardfence.protocol.wire.RecoveryStep;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.raft.Replica;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -37,6 +38,7 @@ public final class RecoveryDriver {
     private final Host host;
     private final Replica replica;
     private final Supplier<@Nullable ClusterState> appliedState;
+    private final RecentLeaders recentLeaders;
     private final long term;
     private @Nullable Survey survey;
     private @Nullable MapRebuilder rebuilder;
@@ -52,10 +54,12 @@ public final class RecoveryDriver {
             Consumer<List<NodeInfo>> addressListener,
             Supplier<List<Long>> founderDiskIds) {}
 
-    public RecoveryDriver(Host host, Replica replica, Supplier<@Nullable ClusterState> appliedState) {
+    public RecoveryDriver(
+            Host host, Replica replica, Supplier<@Nullable ClusterState> appliedState, RecentLeaders recentLeaders) {
         this.host = host;
         this.replica = replica;
         this.appliedState = appliedState;
+        this.recentLeaders = recentLeaders;
         term = replica.getTerm();
     }
 
@@ -120,7 +124,8 @@ public final class RecoveryDriver {
             survey = new Survey(env, nodes, host.addressListener());
         }
         lastRequestTimeMs = env.scheduler().getNowMs();
-        Progress<Survey.Result> surveyed = survey.advance(state == null ? 0 : env.nodeId());
+        // A group without a state sends no heartbeats, so every leader that the servers hear is of another group.
+        Progress<Survey.Result> surveyed = survey.advance(state == null ? Set.of() : recentLeaders.listNodes());
         if (!(surveyed instanceof Progress.Done<Survey.Result> done)) {
             return surveyed;
         }

@@ -71,8 +71,8 @@ final class Survey {
         }
     }
 
-    /** {@code ownLeader} is the leader that the servers may hear: this node if it has a state, and otherwise 0. */
-    Progress<Result> advance(int ownLeader) {
+    /** {@code ownLeaders} are the present and recent leaders of this group, which the servers may report. */
+    Progress<Result> advance(Set<Integer> ownLeaders) {
         long nowMs = env.scheduler().getNowMs();
         answers.values().removeIf(answer -> nowMs - answer.timeMs() > MAX_ANSWER_AGE_MS);
         Set<Long> historyIds = listCurrentHistories();
@@ -89,7 +89,7 @@ final class Survey {
                     + historyIds.stream().map(this::describeHistory).collect(Collectors.joining("; "))
                     + ". Stop those that are not of this cluster");
         }
-        List<String> otherLeaders = listOtherLeaders(ownLeader, topology);
+        List<String> otherLeaders = listOtherLeaders(ownLeaders, topology);
         if (!otherLeaders.isEmpty()) {
             String reason = "the servers hear a coordinator leader, " + Progress.formatList(otherLeaders)
                     + ". Use its group, or stop it if its disks are outdated";
@@ -149,10 +149,10 @@ final class Survey {
         return ids;
     }
 
-    private List<String> listOtherLeaders(int ownLeader, Topology topology) {
+    private List<String> listOtherLeaders(Set<Integer> ownLeaders, Topology topology) {
         return answers.values().stream()
                 .flatMap(answer -> answer.survey().getCoordinatorLeadersList().stream())
-                .filter(leader -> leader != ownLeader)
+                .filter(leader -> !ownLeaders.contains(leader))
                 .distinct()
                 .map(leader -> Membership.getNodeName(topology, leader))
                 .toList();

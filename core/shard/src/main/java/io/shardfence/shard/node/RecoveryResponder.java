@@ -28,9 +28,6 @@ import org.slf4j.LoggerFactory;
 final class RecoveryResponder {
     private static final Logger LOG = LoggerFactory.getLogger(RecoveryResponder.class);
 
-    /** Longer than an election and a heartbeat interval. */
-    private static final long LEADER_TIMEOUT_MS = 3_000;
-
     private final ServerContext server;
     private final HostedShards shards;
     private final NodeHistory history;
@@ -67,7 +64,7 @@ final class RecoveryResponder {
     void onHistoryStatus(HistoryStatus status) {
         ClusterHistory child = status.getHistory();
         if (!Histories.listAncestorIds(child).contains(history.getId())
-                || server.getNowMs() - lastLeaderTimeMs < LEADER_TIMEOUT_MS) {
+                || server.getNowMs() - lastLeaderTimeMs < Recoveries.LEADER_TIMEOUT_MS) {
             return;
         }
         if (Histories.isRecoveredFrom(child, history.getId())) {
@@ -123,7 +120,9 @@ final class RecoveryResponder {
     }
 
     private ServerSurvey.Builder createSurvey(Topology known) {
-        heartbeatTimesByLeaderMs.values().removeIf(timeMs -> server.getNowMs() - timeMs >= LEADER_TIMEOUT_MS);
+        heartbeatTimesByLeaderMs
+                .values()
+                .removeIf(timeMs -> server.getNowMs() - timeMs >= Recoveries.LEADER_TIMEOUT_MS);
         ServerSurvey.Builder survey = ServerSurvey.newBuilder()
                 .setHistory(history.getHistory())
                 .addAllCoordinatorLeaders(heartbeatTimesByLeaderMs.keySet());
