@@ -19,9 +19,9 @@ A model that had not written them attacked 6abf038a ([arrivals-4](../bugs/arriva
 
 ## Not fixed
 
-- quorum-2, also in 0.7.0: under a leader change every 3 s, `recover --coordinators` of rolled-back coordinators exited 75 after 30 s, in 2 of 2 runs. With one leader it succeeded.
+- [quorum-2](../bugs/quorum-2.md), fixed later, also in 0.7.0: under a leader change every 3 s, `recover --coordinators` of rolled-back coordinators exited 75 after 30 s, in 2 of 2 runs. With one leader it succeeded.
   Servers report each leader of the last 3 s, and `Survey` takes the predecessor for another group's, which it advises to stop. It could except the leaders that its own replica has followed.
-- mixed-1, seen once: if the shards have also lost moves that are not closed yet, the stop names only those moves, and `health` exits 0 at cluster version 8 while they serve old rows. The same steps ended that wait.
+- [unclosed-1](../bugs/unclosed-1.md), fixed later, seen once: if the shards have also lost moves that are not closed yet, the stop names only those moves, and `health` exits 0 at cluster version 8 while they serve old rows. The same steps ended that wait.
 - arrivals-4, by reading: a leader asks 64 shards in a tick, and the fix adds up to one more round. So a recovery of thousands of shards needs a term that is up to twice as long.
 
 ## Tests

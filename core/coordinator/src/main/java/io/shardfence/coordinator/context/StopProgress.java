@@ -70,12 +70,13 @@ public final class StopProgress {
 
     /** Returns what the stop of the logged {@code hold} waits for, as a phrase that follows "the stop is". */
     public Optional<String> findWait(Hold hold) {
+        Optional<String> ownershipWait = new ShardRanges(context).findOwnershipWait();
         if (!hold.getAcknowledged()) {
-            return Optional.of("still draining the committed moves of shards " + listDrainingShards(hold));
+            return ownershipWait.or(
+                    () -> Optional.of("still draining the committed moves of shards " + listDrainingShards(hold)));
         } else if (!context.getWitnesses().isWitnessed(hold.getSinceUs())) {
             return Optional.of(context.getWitnesses().explainWait(hold.getSinceUs()));
         }
-        Optional<String> ownershipWait = new ShardRanges(context).findOwnershipWait();
         if (ownershipWait.isPresent()) {
             return ownershipWait;
         } else if (awaitsCleanup(hold)) {

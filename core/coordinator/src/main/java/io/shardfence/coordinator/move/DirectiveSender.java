@@ -3,9 +3,12 @@ package io.shardfence.coordinator.move;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.state.CoordinatorProbe;
 import io.shardfence.protocol.Decisions;
+import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.env.DeferredTask;
 import io.shardfence.protocol.env.Lane;
+import io.shardfence.protocol.env.VersionRange;
 import io.shardfence.protocol.wire.CopyReport;
+import io.shardfence.protocol.wire.CopyState;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.ShardReport;
 import io.shardfence.protocol.wire.ShardStatus;
@@ -18,6 +21,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Sends each shard its complete list whenever that changes, and resends it until a report acknowledges it. */
@@ -260,16 +264,39 @@ public final class DirectiveSender {
      */
     private void compareOwnership(ShardReport report) {
         int shard = report.getShard();
-        Channel channel = getChannel(shard);
+        boolean hasCommit = getCopies(shard).stream().anyMatch(tracked -> tracked.copy.isCommitted());
         if (!report.hasOwnershipDigest()
-                || report.getOwnershipDigest() == context.state().map.getDigest(shard)
-                || channel.copies.stream().anyMatch(tracked -> tracked.copy.isCommitted())
+                || !(hasCommit
+                        ? hasSkippedCommit(report)
+                        : report.getOwnershipDigest() != context.state().map.getDigest(shard))
                 || context.state().recovery.isUnfinished()
                 || !context.state().decisions.contains(report.getDecision())) {
-            context.contradictingShards().remove(shard);
+            if (context.contradictingShards().remove(shard) && hasCommit) {
+                // The shard may be back on its latest disks, which lack the list that it has acknowledged.
+                markChanged(shard);
+            }
         } else if (context.contradictingShards().add(shard)) {
             markChanged(shard);
         }
+    }
+
+    /** Below cluster version 9, a shard that has lost its receipt accepts the list without its commit, so the move never closes. */
+    private boolean hasSkippedCommit(ShardReport report) {
+        if (Topologies.getClusterVersion(context.state().getTopology()) >= VersionRange.VERSION_9
+                || report.getTerm() != context.term()
+                || report.getOwnershipDoubtId() != 0) {
+            return false;
+        }
+        Set<Long> appliedMoveIds = report.getCopiesList().stream()
+                .filter(line -> line.getState() == CopyState.COPY_STATE_APPLIED)
+                .map(CopyReport::getMoveId)
+                .collect(Collectors.toSet());
+        return getCopies(report.getShard()).stream().anyMatch(tracked -> {
+            long commitSequence = tracked.getSide(report.getShard()).commitSequence;
+            return commitSequence != 0
+                    && report.getSequence() >= commitSequence
+                    && !appliedMoveIds.contains(tracked.moveId);
+        });
     }
 
     public void onTick() {
@@ -372,6 +399,11 @@ public final class DirectiveSender {
             }
             Channel channel = getChannel(shard);
             channel.sequence++;
+            for (TrackedCopy tracked : channel.copies) {
+                if (tracked.copy.isCommitted() && tracked.getSide(shard).commitSequence == 0) {
+                    tracked.getSide(shard).commitSequence = channel.sequence;
+                }
+            }
             channel.message = Envelope.newBuilder()
                     .setDirective(Directives.createDirective(
                             context,

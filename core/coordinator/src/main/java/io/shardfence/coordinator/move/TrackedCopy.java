@@ -47,6 +47,9 @@ public final class TrackedCopy {
         Receipt receipt;
 
         public boolean applied;
+        /** The sequence number of this term's first list that has told the shard of the commit, or 0. */
+        long commitSequence;
+
         /** The side's last reported byte counter, and the sum of its increases in this term. */
         public long byteCounter;
 
