@@ -29,6 +29,7 @@ None of these breaks a promise. The manual has those that a user can meet.
 | RESP | Pipelined writers of shared keys reach 0.2 to 0.33 of the throughput of private keys; [by reasoning](decisions/router-threads.md#shared-keys), the proofs allow 0.4 to 0.6. |
 | RESP | `MGET` replies that together exceed the memory for connections end one after another. One connection's `RANGE`, `SCAN` and `DBSIZE` run one at a time. Clients that send one command at a time get no backpressure while a router connects. TLS handshakes of the RESP and HTTP ports do not yield. |
 | Users | Roles have no key prefixes. Reads and writes of rows are not audited, and the records of `export`, `import` and `snapshot` come from the command. The client's jar is not published. |
+| HTTP | A connection's requests are answered one at a time, and the 27 s of a pipelined command begin at its turn. |
 | Monitoring | No metric has the timeouts of Java clients, or the latency of `SCAN` and `RANGE`. The page lists only the latest 100 to 200 ended jobs. ["Waiting for" is empty](bugs/page-6.md) for work that only `--max-concurrent-moves` limits. |
 | Upgrades | The first start after 0.6.2 needs up to 32 MiB for a copy of the newest log segment. |
 | Scale | A search of the balancer, a measurement of the disks and the last step of `status` [visit all shards](decisions/leader-at-scale.md): 5 to 40 ms with 10,000, and up to 110 in cold code. Creating such a cluster takes one turn of 0.3 s. A router has a connection to every server. |
@@ -48,6 +49,7 @@ None of these has been reproduced.
 | Damage | By reading, damage in a file that has just become obsolete costs a rebuild of the whole server. |
 | Slow servers | On noisy machines servers judged themselves slow and normal in turn, which caused 20 shard elections a second among 950. |
 | RESP | On 12 just-started servers whose hosts withheld 20 to 55% of their time, 2.6% of the first 10 s failed. At twice the sustainable rate, 12% of the writes on an overloaded machine ended `UNKNOWN`. |
+| HTTP | At a load average above 200 on 32 cores, several stops, starts and aborts had no answer within 33 s. By reading, only a stall of the node's event loop, or of the client, can outlast the 27 s timer of a command that is not pipelined. |
 | Unexplained | With 4,000 shards the servers were 54% idle during a restore of 41 s. Rebuilds of small replicas [wait for compactions](bugs/dense-repair.md). On 950 servers one chunk of a reshard took 18 s longer than the others. On 12 noisy servers one write took 10 s during a repair, and a repair during a rebalance 64 s. |
 
 ## Faults

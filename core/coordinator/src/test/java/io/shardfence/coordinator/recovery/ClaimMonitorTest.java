@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.fakes.FakeProcess;
 import io.shardfence.fakes.FakeScheduler;
+import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.Lane;
@@ -51,6 +52,35 @@ class ClaimMonitorTest {
                 .filteredOn(ClaimRequest::hasOutdatedMapVersion)
                 .extracting(ClaimRequest::getShard)
                 .containsOnly(OUTDATED_SHARD);
+    }
+
+    /** departures-1. */
+    @Test
+    void recipientThatAnswersOnlyOnceAndHasPassedTheChunkOnOutdatesTheFormerOwner() {
+        ShardInventory.Builder recipient = createRecipientInventory().toBuilder()
+                .clearOwnedBounds()
+                .clearAcquisitions()
+                .setMapVersion(MAP_VERSION + 1);
+        addDeparture(recipient, 0, SILENT_SHARD, MAP_VERSION + 1);
+        monitor.onClaim(recipient.build());
+        ShardInventory.Builder donor = createInventory(DONOR, MAP_VERSION);
+        addDeparture(donor, 0, RECIPIENT, MAP_VERSION);
+        monitor.onClaim(donor.build());
+        monitor.onClaim(createInventory(OUTDATED_SHARD, 0)
+                .addOwnedBounds(0)
+                .addOwnedBounds(1)
+                .build());
+        Runnable assertion = () -> assertThat(requests)
+                .filteredOn(ClaimRequest::hasOutdatedMapVersion)
+                .extracting(ClaimRequest::getShard)
+                .containsOnly(OUTDATED_SHARD);
+
+        runTicks();
+        KnownBugs.expectFailure("departures-1", assertion);
+
+        monitor.onClaim(recipient.build());
+        runTicks();
+        assertion.run();
     }
 
     @Test
