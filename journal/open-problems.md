@@ -23,6 +23,10 @@ None of these breaks a promise. The manual has those that a user can meet.
 | Rows | Rows of 0.6.2 and earlier have no checksum until they are overwritten. Table files that 0.7.0 moved keep checksums without their offset until they are compacted. A range whose wrong replica is not known stays blocked while a voter is down. |
 | Rows | A voter that is rebuilt in place discards its rows before any comparison if its disk lacks twice the store's size, or its shard has two replicas. That matters only with [known-1](bugs/known-1.md#not-fixed). |
 | Store | A long reader pins other ranges too if its changed rows do not fit twice. Opening a rebuilt replica scans metadata on the event loop. An ingestion waits for a compaction. Some aborts are followed by 300 MiB of compaction. At 40,000 table files, each flush and each ingestion of a moved chunk takes [50 to 100 ms](decisions/dense-servers.md). |
+| Backup | Verifications and merges follow `--server-rate`, but not the latency budget. An export runs on one thread. |
+| Prune | One server deletes the files, and the job shows no progress while the servers read. |
+| Backup | A cut needs all shards within one pause. With 10,000 shards on one overloaded machine, 7 of 8 default backups got theirs, and up to 2.4% of the RESP writes timed out meanwhile. The eighth exited 75. |
+| Backup | Each task that collects an increment's parts decodes all base layers, which is [quadratic in the shards](bugs/extreme-1.md). One increment after a split took 100 s for 4,000 shards, where the full backup took 28. |
 | Coordinators | Empty coordinators lose settings, outcomes and the audit log. |
 | Holds | A start that will be refused can log a problem of a snapshot window, if nodes are down. The leader checks the markers before the log decides the start. |
 | Commit witnesses | An upgraded shard has none before its first leader. In one run they added 1 to 24% to the median of writes, and 15 to 49% to their p99. |
@@ -35,6 +39,7 @@ None of these breaks a promise. The manual has those that a user can meet.
 | Scale | A search of the balancer, a measurement of the disks and the last step of `status` [visit all shards](decisions/leader-at-scale.md): 5 to 40 ms with 10,000, and up to 110 in cold code. Creating such a cluster takes one turn of 0.3 s. A router has a connection to every server. |
 | Bench | The preload of `bench` gives up after five passes if a slow replica refuses writes, as for 6,716 of 18.9 million rows in one run. |
 | Code | Three relays, two hedging clients and two histories of leaderships [remain separate](decisions/package-layers.md#what-was-not-unified). `RaftGroup` has about 760 lines. |
+| Manual | It has about 42,000 words by `wc -w`, against an aim of 30,000. |
 
 ## Seen once or only suspected
 
@@ -50,18 +55,8 @@ None of these has been reproduced.
 | Slow servers | On noisy machines servers judged themselves slow and normal in turn, which caused 20 shard elections a second among 950. |
 | RESP | On 12 just-started servers whose hosts withheld 20 to 55% of their time, 2.6% of the first 10 s failed. At twice the sustainable rate, 12% of the writes on an overloaded machine ended `UNKNOWN`. |
 | HTTP | At a load average above 200 on 32 cores, several stops, starts and aborts had no answer within 33 s. By reading, only a stall of the node's event loop, or of the client, can outlast the 27 s timer of a command that is not pipelined. |
-| Unexplained | With 4,000 shards the servers were 54% idle during a restore of 41 s. Rebuilds of small replicas [wait for compactions](bugs/dense-repair.md). On 950 servers one chunk of a reshard took 18 s longer than the others. On 12 noisy servers one write took 10 s during a repair, and a repair during a rebalance 64 s. |
-
-## Faults
-
-| Area | Fault |
-|---|---|
-| Backup | Verifications and merges follow `--server-rate`, but not the latency budget. An export runs on one thread. |
-| Prune | One server deletes the files, and the job shows no progress while the servers read. |
-| Backup | A cut needs all shards within one pause. With 10,000 shards on one overloaded machine, 7 of 8 default backups got theirs, and up to 2.4% of the RESP writes timed out meanwhile. The eighth exited 75. |
 | Backup | One write took 400 ms during `backup --output` at 400 shards; the cause is unknown. |
-| Backup | Each task that collects an increment's parts decodes all base layers, which is [quadratic in the shards](bugs/extreme-1.md). One increment after a split took 100 s for 4,000 shards, where the full backup took 28. |
-| Manual | It has about 35,000 words, against an aim of 30,000. |
+| Unexplained | With 4,000 shards the servers were 54% idle during a restore of 41 s. Rebuilds of small replicas [wait for compactions](bugs/dense-repair.md). On 950 servers one chunk of a reshard took 18 s longer than the others. On 12 noisy servers one write took 10 s during a repair, and a repair during a rebalance 64 s. |
 
 ## Missed targets
 
