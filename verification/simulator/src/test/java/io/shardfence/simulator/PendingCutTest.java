@@ -100,6 +100,20 @@ class PendingCutTest implements SlowWorkers.Behavior {
     }
 
     @Test
+    void removalThatWaitsForAPausedBackupNamesIt() {
+        String name = leaveTwoHolders().get(0).getInfo().getName();
+
+        simulation.requireOutcome(
+                Commands.createNodeChange(name, ChangeNodeCommand.newBuilder().setRemove(name)), OUTCOME_STATUS_OK);
+        simulation.getScheduler().runFor(UPLOAD_DURATION_MS);
+
+        assertThat(simulation.readJob(name).getWaitingFor()).isEqualTo("the uploads of backup job " + JOB);
+        resumeJob();
+        assertFirstCutCommits();
+        assertThat(simulation.readJob(name).hasEndTimeUs()).isTrue();
+    }
+
+    @Test
     void uploadWaitsForAStalledServerThatHasOneOfTheLastTwoCuts() {
         SimulatedNode holder = leaveTwoHolders().get(0);
 

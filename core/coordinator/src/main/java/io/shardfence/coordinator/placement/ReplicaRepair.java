@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -105,6 +106,17 @@ public final class ReplicaRepair {
     /** Returns whether the latest plan found a move that is needed but cannot begin. */
     boolean isBlocked() {
         return finishedPlan != null && !finishedPlan.getBlockers().isEmpty();
+    }
+
+    /** Returns a backup for whose uploads a planned change of one of {@code shardIds} waits. */
+    Optional<ActiveJob> findBlockingBackup(Set<Integer> shardIds) {
+        ReplicaPlan plan = finishedPlan;
+        return plan == null
+                ? Optional.empty()
+                : plan.getChanges().stream()
+                        .filter(change -> shardIds.contains(change.getId()))
+                        .flatMap(change -> findBlockingBackup(plan, change).stream())
+                        .findFirst();
     }
 
     /** Returns whether a plan is being computed. */
