@@ -25,3 +25,6 @@ When the first job had committed, 4,301 of them had the older value.
 `ImportJobTest.waitsForTheJobOfAKilledImport` covers the wait, and `RestoreSeedsTest.jobOfAKilledImportWritesNoRow` the probe. The cost of the probe was not timed.
 
 A job that fails by its timeout does not wait until every shard has its last directive. A shard that regains its quorum could commit a prepared segment before that directive arrives, but not once the command has exited.
+
+A later reader suspected that a small import, which does not wait, could still be overwritten, because a comment in `FileImport` gave the reason from before the probe. In one run on 0.8.0, an import of 600,000 rows was killed
+after its first commit. A small import then wrote 5,000 of the keys while that job was active, and all kept their values when the job had failed.

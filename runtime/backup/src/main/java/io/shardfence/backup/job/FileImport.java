@@ -101,7 +101,7 @@ public record FileImport(
                         .anyMatch(warning -> warning.contains(RecoveryAdvice.ACCEPT_LOSS_COMMAND));
     }
 
-    /** The job of a killed command still commits the rows that the servers have read, which would replace those of this import. */
+    /** An active import would make the coordinator refuse this one's job, and ordinary writes are slower than the wait. */
     private void awaitImports(List<Job> activeJobs) throws InterruptedException {
         for (Job job : activeJobs) {
             if (job.getKind().equals("import")) {
