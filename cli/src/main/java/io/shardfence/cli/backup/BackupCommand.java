@@ -100,14 +100,13 @@ public final class BackupCommand extends ChangeCommand {
             command.getBeginRepositoryJobBuilder()
                     .setBackup(destination.createSpec().setFull(full));
             SubmittedJob job = new JobLauncher(admin, getClusterFile(), getTimeout()).submitJob(command, repository);
-            printNotice("the job goes on without this command; to end it, run: "
-                    + formatCommand("abort " + Text.quoteForShell(job.getId())));
-            JobResult result = SubmittedJob.requireResult(new JobWatcher(admin, getErr()).awaitEnd(job));
+            String abortCommand = formatCommand("abort " + Text.quoteForShell(job.getId()));
+            JobResult result = SubmittedJob.requireResult(new JobWatcher(admin, getErr()).awaitEnd(job, abortCommand));
             JobLauncher.requireVisibleBackup(repository, result);
             Map<String, Object> tree = BackupReports.createResultTree(repository, result);
-            tree.put("job", job.getId());
+            String text = BackupReports.formatUpload(result.getBackup()) + BackupReports.addJob(tree, job);
             int exitCode = BackupReports.reportDefect(result.getBackup(), tree, this::printNotice);
-            printResult(tree, () -> BackupReports.formatUpload(result.getBackup()));
+            printResult(tree, () -> text);
             return exitCode;
         }
     }

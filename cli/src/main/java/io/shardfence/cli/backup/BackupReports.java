@@ -8,6 +8,8 @@ import io.shardfence.backup.repository.Repository;
 import io.shardfence.cli.support.ExitCodes;
 import io.shardfence.cli.support.Sizes;
 import io.shardfence.cli.support.Text;
+import io.shardfence.cli.support.OutcomeText;
+import io.shardfence.backup.job.SubmittedJob;
 import io.shardfence.protocol.Histories;
 import io.shardfence.protocol.Repositories;
 import io.shardfence.protocol.wire.BackupManifest;
@@ -80,6 +82,13 @@ final class BackupReports {
 
     static Map<String, Object> createResultTree(Repository repository, JobResult result) {
         return JobReports.createResultTree(repository.getAccess().getLocation(), repository.getClusterId(), result);
+    }
+
+    /** Adds the id of {@code job} to {@code tree}, and whether an earlier command began it. Returns the matching suffix of the text. */
+    static String addJob(Map<String, Object> tree, SubmittedJob job) {
+        tree.put("job", job.getId());
+        tree.put("replayed", job.isReplayed());
+        return job.isReplayed() ? "\n" + OutcomeText.REPLAY_NOTE : "";
     }
 
     static Map<String, Object> createOkTree() {

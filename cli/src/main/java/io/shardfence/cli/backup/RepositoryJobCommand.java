@@ -58,6 +58,8 @@ abstract class RepositoryJobCommand extends CliCommand {
             description = "How long the job retries each step (default: 30s).")
     private Duration timeout = AdminClient.DEFAULT_TIMEOUT;
 
+    private record RemoteResult(SubmittedJob job, JobResult result) {}
+
     /** Runs {@code job}, and prints its result, of which {@code reporter} prints any warnings and returns the text. Returns the exit code. */
     final int runJob(Repository repository, BeginRepositoryJobCommand.Builder job, Function<JobResult, String> reporter)
             throws IOException, InterruptedException {
@@ -67,7 +69,7 @@ abstract class RepositoryJobCommand extends CliCommand {
         }
         String jobId =
                 id != null ? id : CommandIds.generateId(job.getSpecCase().name().toLowerCase(Locale.ROOT));
-        Optional<JobResult> remoteResult =
+        Optional<RemoteResult> remoteResult =
                 local || !cluster.isPresent() ? Optional.empty() : runOnServers(repository, jobId, job.build());
         if (remoteResult.isEmpty() && job.hasPrune() && cluster.isPresent()) {
             new LocalCommandAudit(cluster::loadClusterFile, this::printNotice, null)
@@ -75,22 +77,22 @@ abstract class RepositoryJobCommand extends CliCommand {
         }
         Set<String> notices = ConcurrentHashMap.newKeySet();
         JobResult result = remoteResult.isPresent()
-                ? remoteResult.get()
-                : RepositoryTasks.runLocally(repository, job.build(), notice -> {
+                ? remoteResult.get().result()
+                : RepositoryTasks.runLocally(repository, job.build(), Runtime.getRuntime().maxMemory(), notice -> {
                     if (notices.add(notice)) {
                         printNotice(notice);
                     }
                 });
         String text = reporter.apply(result);
         Map<String, Object> tree = BackupReports.createResultTree(repository, result);
-        remoteResult.ifPresent(unused -> tree.put("job", jobId));
+        String suffix = remoteResult.map(remote -> BackupReports.addJob(tree, remote.job())).orElse("");
         int exitCode = BackupReports.reportDefect(result.getBackup(), tree, this::printNotice);
-        printResult(tree, () -> text);
+        printResult(tree, () -> text + suffix);
         return exitCode;
     }
 
     /** Returns empty for a verification that this process must do. */
-    private Optional<JobResult> runOnServers(Repository repository, String jobId, BeginRepositoryJobCommand job)
+    private Optional<RemoteResult> runOnServers(Repository repository, String jobId, BeginRepositoryJobCommand job)
             throws IOException, InterruptedException {
         ClusterFile clusterFile;
         AdminClient connected;
@@ -131,17 +133,15 @@ abstract class RepositoryJobCommand extends CliCommand {
                 }
                 return reportFallback(e.getOutcome().getReason());
             }
-            printNotice("the job goes on without this command; to end it, run: "
-                    + cluster.formatCommand("abort " + Text.quoteForShell(jobId)));
-            Job ended = new JobWatcher(admin, getErr()).awaitEnd(submitted);
+            Job ended = new JobWatcher(admin, getErr()).awaitEnd(submitted, cluster.formatCommand("abort " + Text.quoteForShell(jobId)));
             if (JobLauncher.isUnstarted(ended)) {
                 printNotice("the job has changed nothing; if the servers cannot use the repository, pass --local");
             }
-            return Optional.of(SubmittedJob.requireResult(ended));
+            return Optional.of(new RemoteResult(submitted, SubmittedJob.requireResult(ended)));
         }
     }
 
-    private Optional<JobResult> reportFallback(String reason) {
+    private Optional<RemoteResult> reportFallback(String reason) {
         printNotice("working in this process instead of on the servers, because " + reason);
         return Optional.empty();
     }

@@ -2,6 +2,7 @@ package io.shardfence.cli.job;
 
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.admin.AdminException;
+import io.shardfence.api.backup.Failures;
 import io.shardfence.backup.job.SubmittedJob;
 import io.shardfence.cli.support.Text;
 import io.shardfence.protocol.Outcomes;
@@ -52,9 +53,27 @@ public final class JobWatcher {
         return SubmittedJob.requireResult(awaitEnd(commandId, () -> printNotices(job.pollJob())));
     }
 
-    /** Prints the notices of a repository job that has the command's id, and returns the job however it ends. */
-    public Job awaitEnd(SubmittedJob job) throws InterruptedException {
-        Job ended = awaitEnd(job.getId(), () -> printNotices(job.pollJob()));
+    /**
+     * Prints the notices of a repository job that has the command's id, and returns the job however it ends. Only that end is definite:
+     * the servers may go on with a job that the coordinators have lost, or no longer show to this caller. So every failure is retryable.
+     *
+     * @param abortCommand the command line that aborts {@code job}
+     */
+    public Job awaitEnd(SubmittedJob job, String abortCommand) throws InterruptedException {
+        err.println(Text.escapeUnprintable(
+                job.isReplayed()
+                        ? "an earlier command with this id began the job, and this one only reports it; if it still runs, end it with: "
+                                + abortCommand
+                        : "the job goes on without this command; to end it, run: " + abortCommand));
+        Job ended;
+        try {
+            ended = awaitEnd(job.getId(), () -> printNotices(job.pollJob()));
+        } catch (AdminException e) {
+            throw e.getOutcome().getStatus() == OutcomeStatus.OUTCOME_STATUS_RETRYABLE
+                    ? e
+                    : Failures.createRetryable("job " + job.getId() + " may have taken effect, or may still do so: "
+                            + e.getOutcome().getReason());
+        }
         if (!job.hadEndedBeforeSubmission()
                 || ended.getFailure().getStatus() != OutcomeStatus.OUTCOME_STATUS_RETRYABLE) {
             return ended;

@@ -27,7 +27,11 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import io.shardfence.cli.support.OutcomeText;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -91,6 +95,22 @@ class BackupCommandOutcomeTest {
         CliResult repetition = SOURCE.runCli("backup", getRepositoryOption(), "--id=tonight");
 
         assertThat(repetition.expectExitCode(3).err()).contains("only a new --id repeats it");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"backup", "verify", "backup merge", "backup prune --keep=1"})
+    void usedIdReportsTheRecordedOutcome(String command) {
+        takeBackup(Map.of("payment", "settled"));
+        List<String> arguments = new ArrayList<>(List.of(command.split(" ")));
+        arguments.addAll(List.of(getRepositoryOption(), "--id=used-" + command.replaceAll("\\W", "-")));
+        String[] textArguments = arguments.toArray(String[]::new);
+        assertThat(SOURCE.runJson(0, textArguments).get("replayed").asBoolean()).isFalse();
+
+        CliResult repetition = SOURCE.runCli(textArguments).expectExitCode(0);
+
+        assertThat(repetition.out()).contains(OutcomeText.REPLAY_NOTE);
+        assertThat(repetition.err()).contains("an earlier command with this id began the job");
+        assertThat(SOURCE.runJson(0, textArguments).get("replayed").asBoolean()).isTrue();
     }
 
     @Test

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.shardfence.api.backup.BackupCut;
 import io.shardfence.api.data.ShardfenceClient;
@@ -446,7 +447,7 @@ class RepositoryBackupTest {
         JsonNode pruned = runOnRepository(0, "backup", "prune", "--keep", "1", "--id", "prune-once");
         assertThat(pruned.get("deleted")).hasSize(1);
         assertThat(runOnRepository(0, "backup", "prune", "--keep", "1", "--id", "prune-once"))
-                .isEqualTo(pruned);
+                .isEqualTo(((ObjectNode) pruned).put("replayed", true));
         waitUntil(
                 "the markers are deleted",
                 () -> repository.resolve("jobs").toFile().list().length == 0);

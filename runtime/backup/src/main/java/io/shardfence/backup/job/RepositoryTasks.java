@@ -11,6 +11,7 @@ import io.shardfence.backup.repository.JobMarkers;
 import io.shardfence.backup.repository.LayerChecks;
 import io.shardfence.backup.repository.MergeSteps;
 import io.shardfence.backup.repository.Pruner;
+import io.shardfence.backup.repository.ReaderThreads;
 import io.shardfence.backup.repository.Repository;
 import io.shardfence.backup.repository.RestorePin;
 import io.shardfence.protocol.Outcomes;
@@ -38,17 +39,23 @@ import java.util.stream.IntStream;
 
 /** Runs the tasks of backup, verify, merge and prune jobs on an open repository: on a server, or in a command without a cluster. */
 public final class RepositoryTasks {
-    /** Each holds up to 100 MiB of files in memory. */
     private static final int LOCAL_MERGE_ITEM_COUNT = 4;
+
+    /** The files that one item of a merge holds in memory. */
+    private static final long MERGE_OUTPUT_BYTES = 100 << 20;
 
     private RepositoryTasks() {}
 
-    /** Runs a verify, merge or prune job in this process, with the tasks that its driver would send. Throws {@link AdminException} as that would fail. */
-    public static JobResult runLocally(Repository repository, BeginRepositoryJobCommand job, Consumer<String> notices)
+    /**
+     * Runs a verify, merge or prune job in this process, with the tasks that its driver would send. Throws {@link AdminException} as that would fail.
+     *
+     * @param maxHeapBytes limits the threads of a verification or a merge
+     */
+    public static JobResult runLocally(Repository repository, BeginRepositoryJobCommand job, long maxHeapBytes, Consumer<String> notices)
             throws IOException, InterruptedException {
         if (job.hasMerge()) {
             return JobResult.newBuilder()
-                    .setMerge(mergeLocally(new MergeSteps(repository), job.getMerge()))
+                    .setMerge(mergeLocally(new MergeSteps(repository), job.getMerge(), maxHeapBytes))
                     .build();
         } else if (job.hasPrune()) {
             PrunePlan plan = new Pruner(repository, new Catalog(repository)).planPrune(job.getPrune(), notices);
@@ -68,7 +75,10 @@ public final class RepositoryTasks {
         VerifySpec spec = job.getVerify().toBuilder()
                 .setBackup(result.getBackup().getBackup())
                 .build();
-        List<RowCounter> counters = verifyItems(repository, spec, false, notices);
+        // Only a whole verification reads the layers side by side.
+        int layerCount = spec.getQuick() || spec.getOnlyNew() ? 1 : result.getBackup().getLayerCount();
+        int threadCount = ReaderThreads.getThreadCount(maxHeapBytes, layerCount, 0);
+        List<RowCounter> counters = verifyItems(repository, spec, false, threadCount, notices);
         if (!spec.getQuick()) {
             result.setRowCount(
                             counters.stream().mapToLong(RowCounter::getRowCount).sum())
@@ -77,7 +87,7 @@ public final class RepositoryTasks {
                             .sum());
         }
         if (!spec.getQuick() && !spec.getOnlyNew()) {
-            verifyItems(repository, spec, true, notices);
+            verifyItems(repository, spec, true, ParallelTasks.THREAD_COUNT, notices);
         }
         return result.build();
     }
@@ -96,7 +106,7 @@ public final class RepositoryTasks {
         return result.addAllNotices(notices).build();
     }
 
-    private static MergeSummary mergeLocally(MergeSteps steps, MergeSpec spec)
+    private static MergeSummary mergeLocally(MergeSteps steps, MergeSpec spec, long maxHeapBytes)
             throws IOException, InterruptedException {
         Optional<MergePlan> planned =
                 steps.planMerge(PlanMerge.newBuilder().setSpec(spec).build());
@@ -114,6 +124,7 @@ public final class RepositoryTasks {
                                     .setIndex(index)
                                     .build())
                             .toList(),
+                    ReaderThreads.getThreadCount(maxHeapBytes, plan.getLayersCount(), MERGE_OUTPUT_BYTES),
                     steps::mergeItem);
         } catch (IOException | AdminException e) {
             try {
@@ -127,7 +138,7 @@ public final class RepositoryTasks {
     }
 
     private static List<RowCounter> verifyItems(
-            Repository repository, VerifySpec spec, boolean records, Consumer<String> notices)
+            Repository repository, VerifySpec spec, boolean records, int threadCount, Consumer<String> notices)
             throws IOException, InterruptedException {
         VerifyItem.Builder item = VerifyItem.newBuilder()
                 .setSpec(spec)
@@ -137,6 +148,7 @@ public final class RepositoryTasks {
                 IntStream.range(0, item.getItemCount())
                         .mapToObj(index -> item.setIndex(index).build())
                         .toList(),
+                threadCount,
                 new BackupVerifier(repository, notices)::verifyItem);
     }
 

@@ -24,7 +24,9 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
+import io.shardfence.backup.repository.ReaderThreads;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -66,6 +68,7 @@ public final class SourceReaders implements LoadWorkers {
         long startedCount;
         private @Nullable Repository repository;
         private @Nullable BackupReader reader;
+        private @Nullable Semaphore taskPermits;
 
         OpenSource(LoadSource source, RepositoryAccess access) {
             this.source = source;
@@ -85,6 +88,16 @@ public final class SourceReaders implements LoadWorkers {
                         manifest);
             }
             return reader;
+        }
+
+        /** Each running task holds blocks of every layer, so a backup of many layers gets fewer threads. */
+        synchronized Semaphore getTaskPermits() throws IOException {
+            if (taskPermits == null) {
+                taskPermits = new Semaphore(
+                        ReaderThreads.getThreadCount(Runtime.getRuntime().maxMemory(), getReader().getLayerCount(), 0),
+                        /* fair= */ true);
+            }
+            return taskPermits;
         }
 
         synchronized void close() {
@@ -157,7 +170,13 @@ public final class SourceReaders implements LoadWorkers {
 
     private @Nullable Failure runTask(OpenSource opened, Task task) {
         try {
-            task.runTask(new CountingReader(opened.getReader().createRowReader(), readRowCount));
+            Semaphore permits = opened.getTaskPermits();
+            permits.acquireUninterruptibly();
+            try {
+                task.runTask(new CountingReader(opened.getReader().createRowReader(), readRowCount));
+            } finally {
+                permits.release();
+            }
             return null;
         } catch (AdminException e) {
             return new Failure(

@@ -42,6 +42,10 @@ public final class BackupReader {
         space = new ChunkSpace(manifest.getChunkCount());
     }
 
+    public int getLayerCount() {
+        return layers.size();
+    }
+
     public int getPartCount() {
         return newestLayer.getPartsCount();
     }
@@ -67,7 +71,7 @@ public final class BackupReader {
     public void readAllRows(RowConsumer consumer) throws IOException, InterruptedException {
         int slicesPerPart = getSlicesPerPart(ParallelTasks.THREAD_COUNT);
         ParallelTasks.runTasks(
-                IntStream.range(0, slicesPerPart * getPartCount()).boxed().toList(), slice -> {
+                IntStream.range(0, slicesPerPart * getPartCount()).boxed().toList(), ReaderThreads.getThreadCount(Runtime.getRuntime().maxMemory(), layers.size(), 0), slice -> {
                     readSlice(slice, slicesPerPart, consumer);
                     return slice;
                 });

@@ -84,6 +84,7 @@ public final class LayerChecks {
                         IntStream.range(0, item.getItemCount())
                                 .mapToObj(index -> item.setIndex(index).build())
                                 .toList(),
+                        ReaderThreads.getThreadCount(Runtime.getRuntime().maxMemory(), 1, 0),
                         share -> checkShare(repository, share, notices)));
     }
 

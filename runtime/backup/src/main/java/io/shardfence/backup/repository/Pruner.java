@@ -79,6 +79,14 @@ public final class Pruner {
     private PrunePlan draftPlan(PruneSpec spec, Catalog.Listing before, LayerChecks checks, List<String> warnings)
             throws IOException {
         List<String> forcedIds = spec.getDeleteList();
+        for (String id : forcedIds) {
+            // No error, because the repetition of a prune whose outcome was unknown finds the same.
+            if (!before.backupIds().contains(id)
+                    && before.pins().stream().noneMatch(pin -> pin.backupId().equals(id))) {
+                warnings.add("warning: --delete names backup " + id
+                        + ", which does not exist; unless an earlier prune has deleted it, check the id with `shardfence backup list`");
+            }
+        }
         List<RestorePin> pins = before.pins().stream()
                 .filter(pin -> !forcedIds.contains(pin.backupId()))
                 .toList();
