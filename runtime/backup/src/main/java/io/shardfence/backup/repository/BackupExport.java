@@ -9,12 +9,24 @@ import io.shardfence.protocol.wire.BackupRun;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
+import io.shardfence.api.backup.ParallelTasks;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the selected rows of a backup, or their differences from another backup, in row order and on the caller's thread. */
+/**
+ * Reads the selected rows of a backup, or their differences from another backup, in row order. It calls the consumer on one thread at a
+ * time, which is the caller's unless the selection has more than {@link #RANGES_PER_TASK} ranges.
+ */
 public final class BackupExport {
+    /** The ranges of one task share the blocks that it reads, and the next task may read the last of them again. */
+    static final int RANGES_PER_TASK = 256;
+
     private final BackupReader backup;
     private final RowSelection selection;
+
+    private interface RangeReader {
+        void readRanges(List<RowSelection.Range> ranges, ChangeConsumer consumer) throws IOException, InterruptedException;
+    }
 
     public BackupExport(BackupReader backup, RowSelection selection) {
         this.backup = backup;
@@ -22,8 +34,22 @@ public final class BackupExport {
     }
 
     public void readRows(RowConsumer consumer) throws IOException, InterruptedException {
+        readSelection(backup.getLayerCount(), this::readRangeRows, new ChangeConsumer() {
+            @Override
+            public void acceptRow(ByteString key, ByteString value) throws InterruptedException {
+                consumer.acceptRow(key, value);
+            }
+
+            @Override
+            public void acceptDelete(ByteString key) {
+                throw new IllegalStateException("the rows of a backup have no deletes");
+            }
+        });
+    }
+
+    private void readRangeRows(List<RowSelection.Range> ranges, RowConsumer consumer) throws IOException, InterruptedException {
         LoadWorkers.RowReader reader = backup.createRowReader();
-        for (RowSelection.Range range : selection.listRanges()) {
+        for (RowSelection.Range range : ranges) {
             BackupReader.readPositions(reader, range.firstPosition(), range.lastPosition(), (key, value) -> {
                 if (selection.containsKey(key)) {
                     consumer.acceptRow(key, value);
@@ -37,8 +63,37 @@ public final class BackupExport {
      * same repository, also a later one. Of the runs that both share, only the blocks with a changed key are read.
      */
     public void readChanges(BackupReader base, ChangeConsumer consumer) throws IOException, InterruptedException {
+        readSelection(
+                backup.getLayerCount() + base.getLayerCount(),
+                (ranges, output) -> readRangeChanges(base, ranges, output),
+                consumer);
+    }
+
+    /** Each range may cost a request to the store for every layer, so the ranges of many keys are read on several threads. */
+    private void readSelection(int layerCount, RangeReader reader, ChangeConsumer consumer)
+            throws IOException, InterruptedException {
+        List<RowSelection.Range> ranges = selection.listRanges();
+        if (ranges.size() <= RANGES_PER_TASK) {
+            reader.readRanges(ranges, consumer);
+            return;
+        }
+        OrderedOutput output = new OrderedOutput(consumer);
+        ParallelTasks.runTasks(
+                IntStream.rangeClosed(0, (ranges.size() - 1) / RANGES_PER_TASK).boxed().toList(),
+                ReaderThreads.getThreadCount(Runtime.getRuntime().maxMemory(), layerCount, OrderedOutput.MAX_BUFFER_BYTES),
+                index -> {
+                    OrderedOutput.TaskBuffer buffer = output.new TaskBuffer(index);
+                    int start = index * RANGES_PER_TASK;
+                    reader.readRanges(ranges.subList(start, Math.min(ranges.size(), start + RANGES_PER_TASK)), buffer);
+                    buffer.finishTask();
+                    return index;
+                });
+    }
+
+    private void readRangeChanges(BackupReader base, List<RowSelection.Range> ranges, ChangeConsumer consumer)
+            throws IOException, InterruptedException {
         RunCursor.Caches caches = backup.createCaches();
-        for (RowSelection.Range range : selection.listRanges()) {
+        for (RowSelection.Range range : ranges) {
             long lastPosition;
             long position = range.firstPosition();
             do {

@@ -23,6 +23,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -36,7 +39,8 @@ class BackupExportTest {
     private static final RowSelection ALL_ROWS = RowSelection.selectPositions(0, -1);
 
     private TemporaryBackup files;
-    private long readByteCount;
+    private final AtomicLong readByteCount = new AtomicLong();
+    private final Set<Thread> readingThreads = ConcurrentHashMap.newKeySet();
 
     private record Backup(BackupManifest manifest, Map<String, String> rows) {}
 
@@ -85,11 +89,31 @@ class BackupExportTest {
         Backup base = addBackup(null, random, 40_000, 1, true);
         Backup backup = addBackup(base, random, 4, 1, false);
         new BackupExport(openBackup(base), ALL_ROWS).readRows((key, value) -> {});
-        long fullByteCount = readByteCount;
+        long fullByteCount = readByteCount.getAndSet(0);
 
-        readByteCount = 0;
         assertThat(readChanges(base, backup, ALL_ROWS)).isNotEmpty();
-        assertThat(readByteCount).isLessThan(fullByteCount / 4);
+        assertThat(readByteCount).hasValueLessThan(fullByteCount / 4);
+    }
+
+    @Test
+    void manyKeysAreReadOnSeveralThreadsAndStayInRowOrder() throws Exception {
+        Random random = new Random(1);
+        Backup base = addBackup(null, random, 3_000, 4, true);
+        Backup backup = addBackup(base, random, 600, 4, false);
+        RowSelection allKeys = RowSelection.selectKeys(IntStream.range(0, 4_000)
+                .mapToObj(index -> ByteString.copyFromUtf8(createKey(index)))
+                .toList());
+        BackupReader reader = openBackup(backup);
+        List<ByteString> expectedKeys = new ArrayList<>();
+        List<ByteString> keys = new ArrayList<>();
+        readingThreads.clear();
+
+        new BackupExport(reader, allKeys).readRows((key, value) -> keys.add(key));
+
+        assertThat(readingThreads).hasSizeGreaterThan(1);
+        new BackupExport(reader, ALL_ROWS).readRows((key, value) -> expectedKeys.add(key));
+        assertThat(keys).isEqualTo(expectedKeys);
+        expectExports(base, backup, allKeys, key -> true);
     }
 
     private void expectExports(Backup base, Backup backup, RowSelection selection, Predicate<String> isSelected)
@@ -132,7 +156,8 @@ class BackupExportTest {
     private BackupReader openBackup(Backup backup) throws IOException {
         return new BackupReader(
                 BlobReader.createUnencrypted((name, offset, maxBytes) -> {
-                    readByteCount += maxBytes;
+                    readByteCount.addAndGet(maxBytes);
+ readingThreads.add(Thread.currentThread());
                     return files.readRange(name, offset, maxBytes);
                 }),
                 backup.manifest());
