@@ -78,14 +78,17 @@ abstract class RepositoryJobCommand extends CliCommand {
         Set<String> notices = ConcurrentHashMap.newKeySet();
         JobResult result = remoteResult.isPresent()
                 ? remoteResult.get().result()
-                : RepositoryTasks.runLocally(repository, job.build(), Runtime.getRuntime().maxMemory(), notice -> {
-                    if (notices.add(notice)) {
-                        printNotice(notice);
-                    }
-                });
+                : RepositoryTasks.runLocally(
+                        repository, job.build(), Runtime.getRuntime().maxMemory(), notice -> {
+                            if (notices.add(notice)) {
+                                printNotice(notice);
+                            }
+                        });
         String text = reporter.apply(result);
         Map<String, Object> tree = BackupReports.createResultTree(repository, result);
-        String suffix = remoteResult.map(remote -> BackupReports.addJob(tree, remote.job())).orElse("");
+        String suffix = remoteResult
+                .map(remote -> BackupReports.addJob(tree, remote.job()))
+                .orElse("");
         int exitCode = BackupReports.reportDefect(result.getBackup(), tree, this::printNotice);
         printResult(tree, () -> text + suffix);
         return exitCode;
@@ -133,7 +136,8 @@ abstract class RepositoryJobCommand extends CliCommand {
                 }
                 return reportFallback(e.getOutcome().getReason());
             }
-            Job ended = new JobWatcher(admin, getErr()).awaitEnd(submitted, cluster.formatCommand("abort " + Text.quoteForShell(jobId)));
+            Job ended = new JobWatcher(admin, getErr())
+                    .awaitEnd(submitted, cluster.formatCommand("abort " + Text.quoteForShell(jobId)));
             if (JobLauncher.isUnstarted(ended)) {
                 printNotice("the job has changed nothing; if the servers cannot use the repository, pass --local");
             }

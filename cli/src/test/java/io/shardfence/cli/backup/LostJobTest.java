@@ -44,15 +44,24 @@ class LostJobTest {
             // The command connects only to the coordinator's HTTP port. The others must merely differ.
             ClusterFileBuilder builder = new ClusterFileBuilder(directory.resolve("cluster.yaml"));
             String host = address.getHostAddress();
-            builder.addNode(NodeEntry.Role.COORDINATOR, host, "", 1, coordinator.getAddress().getPort(), 2);
+            builder.addNode(
+                    NodeEntry.Role.COORDINATOR,
+                    host,
+                    "",
+                    1,
+                    coordinator.getAddress().getPort(),
+                    2);
             builder.addNode(NodeEntry.Role.SERVER, host, "", 3, 4, 5);
             ClusterFile file = builder.setReplicaCount(1).setShardCount(1).build();
             file.save();
             coordinator.createContext("/", exchange -> serveRequest(exchange, file.clusterId()));
             String location = directory.resolve("repository").toString();
-            Repository.openOrCreate(RepositoryAccess.newBuilder().setLocation(location).build(), file.clusterId()).close();
+            Repository.openOrCreate(
+                            RepositoryAccess.newBuilder().setLocation(location).build(), file.clusterId())
+                    .close();
             List<String> arguments = new ArrayList<>(List.of(command.split(" ")));
-            arguments.addAll(List.of("--repository=" + location, "--cluster=" + file.path(), "--id=lost", "--timeout=5m"));
+            arguments.addAll(
+                    List.of("--repository=" + location, "--cluster=" + file.path(), "--id=lost", "--timeout=5m"));
 
             CliResult result = Cli.runCommand(arguments.toArray(String[]::new));
 
@@ -67,8 +76,14 @@ class LostJobTest {
             exchange.getRequestBody().readAllBytes();
             boolean isPoll = exchange.getRequestURI().getPath().equals("/v1/jobs/lost");
             Message reply = isPoll
-                    ? ErrorReply.newBuilder().setOutcome(Outcomes.createNotFound("job lost does not exist")).build()
-                    : exchange.getRequestMethod().equals("GET") ? StatusReply.newBuilder().setClusterId(clusterId).build() : CommandReply.newBuilder().setOutcome(Outcomes.createOk()).build();
+                    ? ErrorReply.newBuilder()
+                            .setOutcome(Outcomes.createNotFound("job lost does not exist"))
+                            .build()
+                    : exchange.getRequestMethod().equals("GET")
+                            ? StatusReply.newBuilder().setClusterId(clusterId).build()
+                            : CommandReply.newBuilder()
+                                    .setOutcome(Outcomes.createOk())
+                                    .build();
             byte[] body = Json.formatBytes(reply);
             exchange.getResponseHeaders().set("Content-Type", "application/json");
             exchange.sendResponseHeaders(isPoll ? 404 : 200, body.length);

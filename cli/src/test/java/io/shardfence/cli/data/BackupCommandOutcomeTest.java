@@ -17,6 +17,7 @@ import io.shardfence.backup.repository.RestorePin;
 import io.shardfence.cli.fixture.CliResult;
 import io.shardfence.cli.fixture.TestCluster;
 import io.shardfence.cli.job.JobWatcher;
+import io.shardfence.cli.support.OutcomeText;
 import io.shardfence.protocol.wire.BackupManifest;
 import io.shardfence.protocol.wire.JobState;
 import io.shardfence.protocol.wire.RepositoryAccess;
@@ -29,9 +30,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import io.shardfence.cli.support.OutcomeText;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -43,6 +41,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The exit codes, advice and notices of {@code backup} and {@code restore}. Each test has its own repository. */
 @Timeout(600)

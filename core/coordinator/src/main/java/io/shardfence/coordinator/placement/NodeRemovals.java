@@ -124,7 +124,8 @@ public final class NodeRemovals {
                 .map(shard -> "chunk moves that make room on "
                         + context.liveness().getNodeName(shard.getPlannedMove().getToNode()))
                 .findFirst()
-                .or(() -> repair.findBlockingBackup(shards.stream().map(ShardInfo::getId).collect(Collectors.toCollection(TreeSet::new)))
+                .or(() -> repair.findBlockingBackup(
+                                shards.stream().map(ShardInfo::getId).collect(Collectors.toCollection(TreeSet::new)))
                         .map(backup -> "the uploads of backup job " + backup.getId()))
                 .or(() -> Optional.of("a server that can take its replicas; see `status`")
                         .filter(reason -> repair.isBlocked()));

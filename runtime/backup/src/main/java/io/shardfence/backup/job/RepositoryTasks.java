@@ -51,7 +51,8 @@ public final class RepositoryTasks {
      *
      * @param maxHeapBytes limits the threads of a verification or a merge
      */
-    public static JobResult runLocally(Repository repository, BeginRepositoryJobCommand job, long maxHeapBytes, Consumer<String> notices)
+    public static JobResult runLocally(
+            Repository repository, BeginRepositoryJobCommand job, long maxHeapBytes, Consumer<String> notices)
             throws IOException, InterruptedException {
         if (job.hasMerge()) {
             return JobResult.newBuilder()
@@ -76,7 +77,8 @@ public final class RepositoryTasks {
                 .setBackup(result.getBackup().getBackup())
                 .build();
         // Only a whole verification reads the layers side by side.
-        int layerCount = spec.getQuick() || spec.getOnlyNew() ? 1 : result.getBackup().getLayerCount();
+        int layerCount =
+                spec.getQuick() || spec.getOnlyNew() ? 1 : result.getBackup().getLayerCount();
         int threadCount = ReaderThreads.getThreadCount(maxHeapBytes, layerCount, 0);
         List<RowCounter> counters = verifyItems(repository, spec, false, threadCount, notices);
         if (!spec.getQuick()) {

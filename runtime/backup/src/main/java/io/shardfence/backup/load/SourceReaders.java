@@ -6,6 +6,7 @@ import io.shardfence.api.backup.Failures;
 import io.shardfence.backup.repository.BackupReader;
 import io.shardfence.backup.repository.BlobReader;
 import io.shardfence.backup.repository.Catalog;
+import io.shardfence.backup.repository.ReaderThreads;
 import io.shardfence.backup.repository.Repository;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.ConfigException;
@@ -26,7 +27,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
-import io.shardfence.backup.repository.ReaderThreads;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -94,7 +94,8 @@ public final class SourceReaders implements LoadWorkers {
         synchronized Semaphore getTaskPermits() throws IOException {
             if (taskPermits == null) {
                 taskPermits = new Semaphore(
-                        ReaderThreads.getThreadCount(Runtime.getRuntime().maxMemory(), getReader().getLayerCount(), 0),
+                        ReaderThreads.getThreadCount(
+                                Runtime.getRuntime().maxMemory(), getReader().getLayerCount(), 0),
                         /* fair= */ true);
             }
             return taskPermits;

@@ -2,6 +2,7 @@ package io.shardfence.backup.repository;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.api.backup.ChangeConsumer;
+import io.shardfence.api.backup.ParallelTasks;
 import io.shardfence.api.backup.RowSelection;
 import io.shardfence.api.backup.SnapshotReader.RowConsumer;
 import io.shardfence.protocol.env.LoadWorkers;
@@ -10,7 +11,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
-import io.shardfence.api.backup.ParallelTasks;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +25,8 @@ public final class BackupExport {
     private final RowSelection selection;
 
     private interface RangeReader {
-        void readRanges(List<RowSelection.Range> ranges, ChangeConsumer consumer) throws IOException, InterruptedException;
+        void readRanges(List<RowSelection.Range> ranges, ChangeConsumer consumer)
+                throws IOException, InterruptedException;
     }
 
     public BackupExport(BackupReader backup, RowSelection selection) {
@@ -47,7 +48,8 @@ public final class BackupExport {
         });
     }
 
-    private void readRangeRows(List<RowSelection.Range> ranges, RowConsumer consumer) throws IOException, InterruptedException {
+    private void readRangeRows(List<RowSelection.Range> ranges, RowConsumer consumer)
+            throws IOException, InterruptedException {
         LoadWorkers.RowReader reader = backup.createRowReader();
         for (RowSelection.Range range : ranges) {
             BackupReader.readPositions(reader, range.firstPosition(), range.lastPosition(), (key, value) -> {
@@ -79,8 +81,11 @@ public final class BackupExport {
         }
         OrderedOutput output = new OrderedOutput(consumer);
         ParallelTasks.runTasks(
-                IntStream.rangeClosed(0, (ranges.size() - 1) / RANGES_PER_TASK).boxed().toList(),
-                ReaderThreads.getThreadCount(Runtime.getRuntime().maxMemory(), layerCount, OrderedOutput.MAX_BUFFER_BYTES),
+                IntStream.rangeClosed(0, (ranges.size() - 1) / RANGES_PER_TASK)
+                        .boxed()
+                        .toList(),
+                ReaderThreads.getThreadCount(
+                        Runtime.getRuntime().maxMemory(), layerCount, OrderedOutput.MAX_BUFFER_BYTES),
                 index -> {
                     OrderedOutput.TaskBuffer buffer = output.new TaskBuffer(index);
                     int start = index * RANGES_PER_TASK;

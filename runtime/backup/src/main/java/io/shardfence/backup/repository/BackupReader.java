@@ -71,7 +71,9 @@ public final class BackupReader {
     public void readAllRows(RowConsumer consumer) throws IOException, InterruptedException {
         int slicesPerPart = getSlicesPerPart(ParallelTasks.THREAD_COUNT);
         ParallelTasks.runTasks(
-                IntStream.range(0, slicesPerPart * getPartCount()).boxed().toList(), ReaderThreads.getThreadCount(Runtime.getRuntime().maxMemory(), layers.size(), 0), slice -> {
+                IntStream.range(0, slicesPerPart * getPartCount()).boxed().toList(),
+                ReaderThreads.getThreadCount(Runtime.getRuntime().maxMemory(), layers.size(), 0),
+                slice -> {
                     readSlice(slice, slicesPerPart, consumer);
                     return slice;
                 });

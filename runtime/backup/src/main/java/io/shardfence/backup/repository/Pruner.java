@@ -83,8 +83,9 @@ public final class Pruner {
             // No error, because the repetition of a prune whose outcome was unknown finds the same.
             if (!before.backupIds().contains(id)
                     && before.pins().stream().noneMatch(pin -> pin.backupId().equals(id))) {
-                warnings.add("warning: --delete names backup " + id
-                        + ", which does not exist; unless an earlier prune has deleted it, check the id with `shardfence backup list`");
+                warnings.add(
+                        "warning: --delete names backup " + id
+                                + ", which does not exist; unless an earlier prune has deleted it, check the id with `shardfence backup list`");
             }
         }
         List<RestorePin> pins = before.pins().stream()

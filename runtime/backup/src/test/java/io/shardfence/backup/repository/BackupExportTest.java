@@ -25,8 +25,8 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -157,7 +157,7 @@ class BackupExportTest {
         return new BackupReader(
                 BlobReader.createUnencrypted((name, offset, maxBytes) -> {
                     readByteCount.addAndGet(maxBytes);
- readingThreads.add(Thread.currentThread());
+                    readingThreads.add(Thread.currentThread());
                     return files.readRange(name, offset, maxBytes);
                 }),
                 backup.manifest());
