@@ -2,7 +2,6 @@ package io.shardfence.backup.job;
 
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.backup.ChangeCounter;
-import io.shardfence.api.backup.EntryCheck;
 import io.shardfence.api.backup.Failures;
 import io.shardfence.api.backup.RowFile;
 import io.shardfence.api.backup.RowImporter;
@@ -176,9 +175,7 @@ public record FileImport(
         ChangeCounter counter = new ChangeCounter();
         allRows.readRows(overwrite ? counter : counter.getRows());
         try (ShardfenceClient client = ShardfenceClient.connect(clusterFile, jobs.timeout())) {
-            EntryCheck entryCheck = new EntryCheck(client);
             long skippedCount = RowImporter.importRows(client, allRows, overwrite);
-            entryCheck.run();
             return new Result(
                     counter.getRows().getRowCount(),
                     counter.getRows().getByteCount(),

@@ -41,14 +41,16 @@ public final class RowImporter {
      *
      * <p>In a range that has lost rows, an existing row may be from an earlier import of an older source. Nothing shows which value is the
      * newer one, so if they differ, this throws {@code rejected} after it has written all missing rows. See journal/bugs/known-8.md.
+     * That rejection claims the written rows as a success does, so an {@link EntryCheck} precedes both.
      */
     public static long importRows(ShardfenceClient client, RowSource source, boolean overwrite)
             throws IOException, InterruptedException {
         client.markAsImporter();
-        return importRows(client::execute, source, overwrite);
+        return importRows(client::execute, source, overwrite, new EntryCheck(client));
     }
 
-    static long importRows(RetryingSender.OperationSender sender, RowSource source, boolean overwrite)
+    static long importRows(
+            RetryingSender.OperationSender sender, RowSource source, boolean overwrite, FinalCheck finalCheck)
             throws IOException, InterruptedException {
         RowImporter importer = new RowImporter(sender, overwrite);
         RowConsumer rows = (key, value) -> importer.sendWrite(importer.kind, key, value);
@@ -56,6 +58,7 @@ public final class RowImporter {
         while (!importer.pendingWrites.isEmpty()) {
             importer.awaitOldestWrite();
         }
+        finalCheck.run();
         importer.requireNoConflict();
         return importer.skippedCount;
     }

@@ -7,6 +7,8 @@ import com.google.protobuf.ByteString;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.client.DataResult;
 import io.shardfence.client.DataResult.Status;
+import io.shardfence.protocol.wire.OperationKind;
+import io.shardfence.routing.ClusterClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -34,10 +36,22 @@ class ImportTest {
                         (kind, key, value) ->
                                 CompletableFuture.completedFuture(new DataResult(results.remove(), value, "no reply")),
                         consumer -> consumer.acceptRow(ByteString.EMPTY, ByteString.EMPTY),
-                        overwrite))
+                        overwrite,
+                        () -> {}))
                 .isInstanceOf(AdminException.class);
 
         assertThat(results).containsExactly(Status.OK);
+    }
+
+    @Test
+    void differingRowIsReportedOnlyAfterTheFinalCheckHasPassed() {
+        AdminException rollback = Failures.createRetryable("a shard has lost an entry");
+
+        assertThatThrownBy(() -> importDifferingRow(() -> {})).hasMessageContaining("every missing row was imported");
+        assertThatThrownBy(() -> importDifferingRow(() -> {
+                    throw rollback;
+                }))
+                .isSameAs(rollback);
     }
 
     @Test
@@ -66,5 +80,16 @@ class ImportTest {
                     .isInstanceOf(AdminException.class)
                     .hasMessageContaining("changed after it was checked");
         }
+    }
+
+    private static void importDifferingRow(FinalCheck finalCheck) throws Exception {
+        RowImporter.importRows(
+                (kind, key, value) -> CompletableFuture.completedFuture(
+                        kind == OperationKind.OPERATION_KIND_GET
+                                ? new DataResult(Status.OK, ByteString.copyFromUtf8("newer"), "")
+                                : ClusterClient.NO_MATCH_IN_INCOMPLETE_RANGE),
+                consumer -> consumer.acceptRow(ByteString.copyFromUtf8("key"), ByteString.copyFromUtf8("older")),
+                /* overwrite= */ false,
+                finalCheck);
     }
 }
