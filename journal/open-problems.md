@@ -23,7 +23,7 @@ None of these breaks a promise. The manual has those that a user can meet.
 | Rows | Rows of 0.6.2 and earlier have no checksum until they are overwritten. Table files that 0.7.0 moved keep checksums without their offset until they are compacted. A range whose wrong replica is not known stays blocked while a voter is down. |
 | Rows | A voter that is rebuilt in place discards its rows before any comparison if its disk lacks twice the store's size, or its shard has two replicas. That matters only with [known-1](bugs/known-1.md#not-fixed). |
 | Store | A long reader pins other ranges too if its changed rows do not fit twice. Opening a rebuilt replica scans metadata on the event loop. An ingestion waits for a compaction. Some aborts are followed by 300 MiB of compaction. At 40,000 table files, each flush and each ingestion of a moved chunk takes [50 to 100 ms](decisions/dense-servers.md). |
-| Backup | Verifications and merges follow `--server-rate`, but not the latency budget. An export runs on one thread. |
+| Backup | Verifications and merges follow `--server-rate`, but not the latency budget. An export without `--keys-file` runs on one thread. A thread that reads a backup needs a block of every layer, and the servers' verify and merge tasks [ignore the layer count](bugs/custody-7.md). |
 | Prune | One server deletes the files, and the job shows no progress while the servers read. |
 | Backup | A cut needs all shards within one pause. With 10,000 shards on one overloaded machine, 7 of 8 default backups got theirs, and up to 2.4% of the RESP writes timed out meanwhile. The eighth exited 75. |
 | Backup | Each task that collects an increment's parts decodes all base layers, which is [quadratic in the shards](bugs/extreme-1.md). One increment after a split took 100 s for 4,000 shards, where the full backup took 28. |
@@ -54,6 +54,8 @@ None of these has been reproduced.
 | Damage | By reading, damage in a file that has just become obsolete costs a rebuild of the whole server. |
 | Slow servers | On noisy machines servers judged themselves slow and normal in turn, which caused 20 shard elections a second among 950. |
 | RESP | On 12 just-started servers whose hosts withheld 20 to 55% of their time, 2.6% of the first 10 s failed. At twice the sustainable rate, 12% of the writes on an overloaded machine ended `UNKNOWN`. |
+| RESP | 157 operations [timed out at full size](bugs/fleet-1.md), untraced. One trial of a half-closed backlog on a lossy link [undid writes](decisions/check-0.8-exit-codes.md), and 504 more with logging did not show by which proof. |
+| Full disks | With two disks lost in turn and two full disks, the model has a [loss](bugs/seed-114014207.md) that the product has not shown. |
 | HTTP | At a load average above 200 on 32 cores, several stops, starts and aborts had no answer within 33 s. By reading, only a stall of the node's event loop, or of the client, can outlast the 27 s timer of a command that is not pipelined. |
 | Backup | One write took 400 ms during `backup --output` at 400 shards; the cause is unknown. |
 | Unexplained | With 4,000 shards the servers were 54% idle during a restore of 41 s. Rebuilds of small replicas [wait for compactions](bugs/dense-repair.md). On 950 servers one chunk of a reshard took 18 s longer than the others. On 12 noisy servers one write took 10 s during a repair, and a repair during a rebalance 64 s. |
@@ -62,7 +64,9 @@ None of these has been reproduced.
 
 [Performance](../docs/performance.md) has the method, and [the earlier releases](measurements/releases.md#transfers-of-050) their figures.
 
-The [run at full size](measurements/full-size-0.8.0.md) lists the targets that 0.8.0 misses there, and what stands in the way. On one machine it [misses](decisions/write-path-0.8.md) 220,000 writes a second and a p99 of 25 ms, and [a time to safe](decisions/takeover.md) of 15 ms, or 25 under `kill -9`.
+The [first run at full size](measurements/full-size-0.8.0.md) lists the targets that 0.8.0 misses there, and what stands in the way. [The release's run](measurements/full-size-release-0.8.0.md) had quieter machines, and still misses those of the time to safe, the backup and RESP. On one machine it [misses](decisions/write-path-0.8.md) 220,000 writes a second and a p99 of 25 ms, and [a time to safe](decisions/takeover.md) of 15 ms, or 25 under `kill -9`.
+
+Its moves are 3.2 times as fast as Kvrocks' with JSON rows, but only 1.5 times with random ones, and one replica answers 1.5 times the best peer's `GET`s and 0.7 times its `SET`s.
 
 These are of 0.7.0:
 
@@ -125,6 +129,8 @@ Since 0.7.0:
 
 - After a router's stall, the conflicting RESP writes of a stream above 0.6 MB/s [fail](bugs/known-2.md) where 0.7.0 could lose a write.
 - On `archive`, the slowest stop without a fault took 119 to 187 ms in three of four runs, against at most 76.
+- Shards that `recover` has continued [wait for every other shard](bugs/arrivals-1.md).
+
 Stops among 400 processes took about 1 s, against 0.2 s before nodes were verified, on another saturated machine. On one machine the two builds took 1.75 and 0.99 s, once each. The cause is unknown.
 
 Since 0.7.0, each of these fixes has a cost that was not timed: [two more syncs](decisions/manifest-tail.md) for each flush and compaction, a [confirmation](decisions/change-confirmation.md) in the freeze of a chunk with conditional writes, a log entry after each stop,
@@ -156,8 +162,8 @@ up to four entries a second for each [repository job](decisions/job-progress.md)
 - [The final check](decisions/final-check-0.7.0.md) lists what it left out. Its hour on full disks had no wrong answer, but did not pass, and was not repeated after the fixes. A server's memory rose from 712 to 821 MiB in it.
 - 28 of 47 [planted bugs](decisions/planted-bugs-0.7.md) survived the tests that they met, and have tests now. By that rate, other guards of the new code lack a test. The campaign had 27,000 seeds, against an aim of 100,000.
 - The comparison of builds was measured for 0.6.2 only on `archive`. The window for catching up and the floor of a link's window were not timed alone.
-- On 400 and 950 servers, 70% and 90% of the shards had no rows, and only 5 to 10% of the restored rows were read back. Those runs preceded the last fixes.
+- 0.8.0 has not run on more than 400 servers, and its [run at full size](measurements/full-size-release-0.8.0.md#not-run) preceded the last fixes.
 - No run of this version on 1,000 machines, on AArch64, under a real cgroup limit, or under systemd with the new unit.
-- Seen once: the process of a paused server vanished during a [check of RESP](decisions/check-0.7-resp.md).
+- Seen once: the process of a paused server vanished during a [check of RESP](decisions/check-0.7-resp.md). In a later case a server shut down cleanly when the shell that had launched it ended.
 - `watch.pml` has one key, and `correction.pml` no rows. The handover of connections to router threads, parallel exports, the skipping of table files and the checks of long commands have no model. Formation permits are argued, not model-checked. The model of table files has no change of members.
 - That a revocation ends with a membership change is argued, not model-checked.
