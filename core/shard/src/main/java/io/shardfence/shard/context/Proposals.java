@@ -54,6 +54,10 @@ public final class Proposals {
                 .anyMatch(proposal -> proposal.entry().getCopy().getCopyId() == copyId);
     }
 
+    public boolean hasUnappliedDirective() {
+        return unapplied.stream().anyMatch(proposal -> proposal.entry().hasDirective());
+    }
+
     public void abandonAll() {
         while (!unapplied.isEmpty()) {
             unapplied.remove().listener().onLeadershipLost();

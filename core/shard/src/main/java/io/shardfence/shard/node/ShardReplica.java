@@ -348,12 +348,22 @@ final class ShardReplica implements StateMachine {
                 server.env().tracer().hitProbe(ShardProbe.STALE_DIRECTIVE_REFUSED);
             }
             reporter.requestReport();
-        } else if (server.rules().isAboveFence(directive, lastProposedDirective)
+        } else if (supersedesLastProposal(directive)
                 && proposals.proposeEntry(ShardEntry.newBuilder().setDirective(directive), Proposals.Listener.NONE)) {
             lastProposedDirective = directive;
             reporter.onDirectiveProposed(directive);
             senders.onDirectiveProposed(directive);
         }
+    }
+
+    /**
+     * A proposal that was refused when it was applied is no fence for other leaderships. No report names its decision, so their directives
+     * need not list it.
+     */
+    private boolean supersedesLastProposal(Directive directive) {
+        return server.rules().isAboveFence(directive, lastProposedDirective)
+                || (directive.getLeadershipId() != lastProposedDirective.getLeadershipId()
+                        && !proposals.hasUnappliedDirective());
     }
 
     /** The inventory is read when the entry is applied, so it follows every directive of the former coordinators that can still apply. */
