@@ -33,7 +33,7 @@ Neither needs a cluster version. The first is a decision of the parked node. The
 
 **Cost.** The coordinators keep their markers until the servers have joined, usually less than a second longer. No stop is acknowledged in that time.
 
-**Limits, by reading.** The model leaves out the moment between a restored replica's recovery and the logged deletion of its marker. A volume that is put back again after a crash in that moment still counts as restored, which loses writes on real processes: [resume-1](resume-1.md).
+**Limits, by reading.** The model left out the moment between a restored replica's recovery and the logged deletion of its marker. A volume that was put back again after a crash in that moment still counted as restored, which lost writes on real processes. The fix of [resume-1](resume-1.md) closed that, and replaced the race `marker-awaits-late-node`.
 A late coordinator gets no verdict from peers that have not saved the commit of the restore. No run has shown that since the second fix, because later entries save it.
 
 **Tests.** `MissedVolumeRestoreTest`, `VolumeMarkerTest.powerCutBeforeTheLateNodeIsRevokedNeedsNoCommand`, and the model's `faults-after-restore`, whose goal is unreachable without the first fix.

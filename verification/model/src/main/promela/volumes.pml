@@ -26,7 +26,7 @@ mtype = {
   rebuilding_volume_counts,     /* a replica without state counts towards the restored majority */
   unverified_leader_releases,   /* a leader decides on markers before it is verified */
   restore_beside_verified_node, /* the command does not look for a process of the old history */
-  marker_awaits_late_node,      /* a restored node keeps its marker while a peer has not joined the new history */
+  release_precedes_claim,       /* a restored server starts its replicas before the claim of its marker is logged */
   coordinator_clears_first,     /* a restored coordinator deletes its marker before the servers have followed it */
   released_marker_stays         /* an old disk that rejoins its history still passes for a volume snapshot */
 };
@@ -45,6 +45,7 @@ mtype = {
 #define NO_MARKER 0
 #define SNAPSHOT 1
 #define OUTDATED 2
+#define CLAIMED 3
 
 /* A process is down, waits with its marker, recovers by one of three rules, or has recovered. */
 #define DOWN 0
@@ -64,7 +65,7 @@ byte volumeWrites[NODE_COUNT];
 /* Bit sets of nodes. */
 byte hasVolume, volumeIsMarked, volumeLacksState, verified = 15, restoredNodes, rejoinedNodes;
 /* The coordinators' log. */
-byte window = BEFORE, marked, unconfirmed;
+byte window = BEFORE, marked, unconfirmed, loggedClaims;
 bool isResumed;
 
 byte acknowledged[2], crashCount;
@@ -148,9 +149,6 @@ inline CloseWindow() {
   window = CLOSED
 }
 
-#define awaitsLateNode(node) \
-  (HAS_RACE(marker_awaits_late_node) && isServer(node) && history[node] == CHILD && \
-   (history[NEXT(node)] == PARENT || history[PREVIOUS(node)] == PARENT))
 #define awaitsWitnesses(node) \
   (!isServer(node) && history[node] == CHILD && !HAS_RACE(coordinator_clears_first) && !(hasQuorumOf(0) || hasQuorumOf(1) || hasQuorumOf(2)))
 
@@ -161,7 +159,8 @@ inline DeleteMarker(node) {
 
 inline ConfirmDeletion(node) {
   printf("STEP ConfirmDeletion node=%d\n", node);
-  unconfirmed = unconfirmed & ~BIT(node)
+  unconfirmed = unconfirmed & ~BIT(node);
+  loggedClaims = loggedClaims & ~BIT(node)
 }
 
 /* ---- Faults ---- */
@@ -207,10 +206,7 @@ inline RestoreVolume(node) {
   marker[node] = (CONTAINS(volumeIsMarked, node) -> SNAPSHOT : NO_MARKER)
 }
 
-/* The search leaves out the moment between a restored replica's recovery and the logged deletion of its marker, which the race prolongs. */
-#define canRestoreAgain(node) \
-  (failsAfterRestore && !isRestoredAgain && history[node] == CHILD && phase[node] == RECOVERED && \
-   (!CONTAINS(unconfirmed, node) || awaitsLateNode(node)))
+#define canRestoreAgain(node) (failsAfterRestore && !isRestoredAgain && history[node] == CHILD)
 
 inline RestoreVolumeAgain(node) {
   printf("STEP RestoreVolumeAgain node=%d\n", node);
@@ -264,10 +260,25 @@ inline release(node, isOutdated) {
   fi
 }
 
+/* The claim distinguishes the disk that runs in the new history from every other copy of its volume. */
+#define isOutdatedMarker(node) (!CONTAINS(unconfirmed, node) || (CONTAINS(loggedClaims, node) && marker[node] != CLAIMED))
+#define awaitsClaim(node) \
+  (history[node] == CHILD && CONTAINS(unconfirmed & ~loggedClaims, node) && !HAS_RACE(release_precedes_claim))
+
+inline ClaimMarker(node) {
+  printf("STEP ClaimMarker node=%d\n", node);
+  marker[node] = CLAIMED
+}
+
+inline LogClaim(node) {
+  printf("STEP LogClaim node=%d\n", node);
+  loggedClaims = loggedClaims | BIT(node)
+}
+
 inline ReceiveVerdict(node) {
   printf("STEP ReceiveVerdict node=%d\n", node);
   markGoal(ColdStartReleasesServer, verified == 0 && !isResumed && history[node] == PARENT);
-  release(node, !CONTAINS(unconfirmed, node))
+  release(node, isOutdatedMarker(node))
 }
 
 /* The later coordinators are never verified, because no witness shard has them in its topology. They must not spoil a majority of marked volumes. */
@@ -370,7 +381,7 @@ inline ResumeHistory() {
 #define NODE_ACTIONS(node) \
   :: ACTION(window == MARKING && isLed(node) && phase[node] == RECOVERED && marker[node] == NO_MARKER, WriteMarker(node)) \
   :: ACTION(isNextSnapshot(node), TakeSnapshot(node, false)) \
-  :: ACTION(window == CLOSED && isLed(node) && phase[node] == RECOVERED && marker[node] != NO_MARKER && !awaitsLateNode(node) && !awaitsWitnesses(node), DeleteMarker(node)) \
+  :: ACTION(window == CLOSED && isLed(node) && phase[node] == RECOVERED && marker[node] != NO_MARKER && !awaitsWitnesses(node), DeleteMarker(node)) \
   :: ACTION(window == CLOSED && isLed(node) && marker[node] == NO_MARKER && CONTAINS(unconfirmed, node), ConfirmDeletion(node)) \
   :: ACTION(canRestoreVolume(node), RestoreVolume(node)) \
   :: ACTION(canStart(node), Start(node)) \
@@ -383,7 +394,9 @@ inline ResumeHistory() {
   :: ACTION(restoresAll && !failsAfterRestore && isNextSnapshot(node) && volumeLacksState == 0, TakeSnapshot(node, true)) \
   :: ACTION(crashCount < maxCrashes && node == 0 && window != BEFORE && phase[node] != DOWN, Crash(node)) \
   :: ACTION(restoresAll && node == 0 && CONTAINS(verified & restoredNodes & rejoinedNodes, node), StopProcess(node)) \
-  :: ACTION(phase[node] == PARKED && mayDecide(node), ReceiveVerdict(node)) \
+  :: ACTION(phase[node] == PARKED && mayDecide(node) && awaitsClaim(node) && marker[node] == SNAPSHOT, ClaimMarker(node)) \
+  :: ACTION(hasLeader && awaitsClaim(node) && marker[node] == CLAIMED, LogClaim(node)) \
+  :: ACTION(phase[node] == PARKED && mayDecide(node) && !awaitsClaim(node), ReceiveVerdict(node)) \
   :: ACTION(phase[node] == PARKED && history[node] == PARENT && hasLaterLeader && (hasRunningMajority(node) || HAS_RACE(unverified_leader_releases)), ReceiveLaterVerdict(node)) \
   :: ACTION(phase[node] == PARKED && history[node] == PARENT && mayAdoptChild(node), AdoptChild(node))
 

@@ -583,10 +583,10 @@ public enum Race implements KnownRace {
             Bounds.ALL_VOLUMES,
             "OneHistoryIsVerified",
             "A restore of volumes ignores a running node of the old history."),
-    MARKER_AWAITS_LATE_NODE(
+    RELEASE_PRECEDES_CLAIM(
             Bounds.FAULTS_AFTER_RESTORE,
             "HistoryKeepsItsWrites",
-            "A restored node keeps its marker while a peer has not joined the new history."),
+            "A restored server starts its replicas before the claim of its marker is logged."),
     COORDINATOR_CLEARS_FIRST(
             Bounds.FAULTS_AFTER_RESTORE,
             "RestoreOutlastsPowerCut",

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeDisk;
-import io.shardfence.fakes.KnownBugs;
+import io.shardfence.protocol.wire.VolumeMarker;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.SimulatedNode;
 import io.shardfence.simulator.fault.NodeFaults;
@@ -127,8 +127,26 @@ class MissedVolumeRestoreTest extends OutageScenario {
         cluster.getNode(5).start();
         script.waitUntilHealthy();
 
-        int lostCount = script.countLostWrites();
-        KnownBugs.expectFailure("resume-1", () -> assertThat(lostCount).isZero());
+        assertThat(script.countLostWrites()).isZero();
+    }
+
+    /** Server 6 is late, so the shards need both disks to count as restored, whether or not the log has their claims. */
+    @ParameterizedTest(name = "server {0}, power cut {1} ms after its claim")
+    @CsvSource({"4, 0", "5, 0", "4, 2", "5, 5", "4, 20"})
+    void powerCutAfterAClaimLeavesTheDiskRestored(int serverId, int uptimeMs) {
+        takeSnapshots(1, 3);
+        restoreWithout(List.of(6));
+        script.simulation.waitUntil("the marker is claimed", () -> {
+            VolumeMarker marker = cluster.getNode(serverId).getDisk().getMarker();
+            return marker != null && marker.getClaimed();
+        });
+        cluster.getScheduler().runFor(uptimeMs);
+
+        script.restartNodes(getNodes(1, 2, 3, 4, 5));
+
+        assertThat(countReadableRows()).as(this::describeNodes).isEqualTo(LostNodesScript.KEY_COUNT);
+        cluster.getNode(6).start();
+        requireService();
     }
 
     private void takeSnapshots(long seed, int serverCount) {

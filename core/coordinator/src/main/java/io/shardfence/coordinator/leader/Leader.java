@@ -346,6 +346,11 @@ public final class Leader implements StateListener {
         windows.onReport(node, report);
     }
 
+    /** See {@link SnapshotWindowDriver#logClaim}. */
+    public void logMarkerClaim(int node, long windowId, Runnable onLogged) {
+        windows.logClaim(node, windowId, onLogged);
+    }
+
     /** {@code previous} is the shard's report before this one, and {@code hadLeader} whether its sender was connected. */
     public void onReport(ShardReport report, ShardReport previous, boolean hadLeader) {
         if (report.getShard() >= context.state().getTopology().getShardsCount()) {

@@ -1,11 +1,13 @@
 package io.shardfence.coordinator.request;
 
+import io.shardfence.coordinator.leader.Leader;
 import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.NodeHistory;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.VolumeRestores;
 import io.shardfence.protocol.env.Environment;
+import io.shardfence.protocol.env.VersionRange;
 import io.shardfence.protocol.wire.MarkerReport;
 import io.shardfence.protocol.wire.MarkerVerdict;
 import io.shardfence.protocol.wire.Topology;
@@ -85,14 +87,47 @@ record MarkerVerdicts(
                 && !(isClosedWindow(state, windowId) && areMajoritiesRunning(state.getTopology()))) {
             return;
         }
+        if (isStateCurrent && isRestored && awaitsClaim(state, node, windowId)) {
+            advanceClaim(peer, node, report);
+            return;
+        }
+        // A claim is logged as the deletion of the marker of `windowId`, so the claimed marker counts as the next
+        // window's.
+        long effectiveWindowId = report.getMarker().getClaimed() ? windowId + 1 : windowId;
         boolean hasMissedWindow = !isStateCurrent && windowId > state.volumes.getWindowId();
         // An `--unmarked` restore that began no history leaves such a marker.
         boolean isLeftOver = !isRestored && windowId == 0;
         MarkerVerdict.Builder verdict = MarkerVerdict.newBuilder()
                 .setVerdictId(report.getVerdictId())
-                .setOutdated(!hasMissedWindow && !isLeftOver && state.volumes.isOutdated(node, windowId))
+                .setOutdated(!hasMissedWindow && !isLeftOver && state.volumes.isOutdated(node, effectiveWindowId))
                 .setOpen(hasMissedWindow || (state.volumes.isOpen() && state.volumes.getWindowId() == windowId));
         sendToNode(peer, node, verdict);
+    }
+
+    /**
+     * A restored replica counts towards its own majority, which is safe for only one copy of its volume. So the log must make all other
+     * copies outdated before the server starts a replica. Volumes of an {@code --unmarked} restore cannot join that history again.
+     */
+    private boolean awaitsClaim(ClusterState state, int node, long windowId) {
+        return Topologies.getClusterVersion(state.getTopology()) >= VersionRange.VERSION_9
+                && history.getHistory().getWindowId() == windowId
+                && !state.volumes.isOutdated(node, windowId);
+    }
+
+    /** The disk has the claim before the log does, so that a power cut between the two does not make that disk outdated. */
+    private void advanceClaim(int peer, int node, MarkerReport report) {
+        LocalReplica replica = local.get();
+        Leader leader = replica == null ? null : replica.getLeader();
+        if (!report.getMarker().getClaimed()) {
+            sendToNode(
+                    peer,
+                    node,
+                    MarkerVerdict.newBuilder()
+                            .setVerdictId(report.getVerdictId())
+                            .setRequiresClaim(true));
+        } else if (leader != null) {
+            leader.logMarkerClaim(node, report.getMarker().getWindowId(), () -> sendVerdict(peer, node, report, true));
+        }
     }
 
     private static boolean isClosedWindow(ClusterState state, long windowId) {

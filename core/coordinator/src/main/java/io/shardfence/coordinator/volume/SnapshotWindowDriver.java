@@ -65,6 +65,9 @@ public final class SnapshotWindowDriver {
     /** The nodes that have reported the closed window as cleared, until that is logged. */
     private final Set<Integer> clearedNodes = new TreeSet<>();
 
+    /** The servers whose claim is proposed, and not yet applied. */
+    private final Set<Integer> claimingNodes = new TreeSet<>();
+
     /** The window as the log last showed it, and since when. */
     private WindowNotice notice = WindowNotice.getDefaultInstance();
 
@@ -158,6 +161,22 @@ public final class SnapshotWindowDriver {
                 && volumes.getUnclearedNodes().contains(node)) {
             clearedNodes.add(node);
         }
+    }
+
+    /** Logs that the current disk of {@code node} has no unclaimed marker of {@code windowId}. A call during that proposal is dropped. */
+    public void logClaim(int node, long windowId, Runnable onLogged) {
+        if (!claimingNodes.add(node)) {
+            return;
+        }
+        WindowAction.Builder action = WindowAction.newBuilder()
+                .setWindowId(windowId)
+                .setCleared(NodeIds.newBuilder().addNodes(node));
+        proposer.submitAction(CoordinatorAction.newBuilder().setWindow(action), result -> {
+            claimingNodes.remove(node);
+            if (result.accepted()) {
+                onLogged.run();
+            }
+        });
     }
 
     public void onTick() {

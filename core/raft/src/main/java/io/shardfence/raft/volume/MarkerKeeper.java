@@ -268,6 +268,10 @@ public final class MarkerKeeper {
         if (verdict.getOutdated()) {
             // The replicas will receive entries from after the window, so no later restore may count this disk.
             saveMarker(VolumeMarker.newBuilder().setOutdated(true).build(), this::recoverOutdatedDisk);
+        } else if (verdict.getRequiresClaim()) {
+            if (!own.getClaimed()) {
+                saveMarker(own.toBuilder().setClaimed(true).build(), this::reportToCoordinators);
+            }
         } else if (VolumeRestores.isRestoredFrom(history.getHistory(), own)) {
             recoverRestoredDisk(own);
         } else if (own.hasRestore() && own.getWindowId() == 0) {
@@ -360,9 +364,13 @@ public final class MarkerKeeper {
             saveMarker(removeRebuiltGroups(own), () -> {});
         }
         if (env.scheduler().getNowMs() >= nextReportMs) {
-            nextReportMs = env.scheduler().getNowMs() + REPORT_INTERVAL_MS;
-            coordinators.get().forEach(coordinator -> sendReport(coordinator, 0));
+            reportToCoordinators();
         }
+    }
+
+    private void reportToCoordinators() {
+        nextReportMs = env.scheduler().getNowMs() + REPORT_INTERVAL_MS;
+        coordinators.get().forEach(coordinator -> sendReport(coordinator, 0));
     }
 
     private boolean isRunningOn(VolumeMarker own) {
