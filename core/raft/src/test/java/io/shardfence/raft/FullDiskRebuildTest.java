@@ -3,9 +3,11 @@ package io.shardfence.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.fakes.FakeDisk;
+import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.wire.RaftMessage;
 import io.shardfence.protocol.wire.RebuildReason;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
 /** Node 2 is out of space, and has more rows than the leader, node 1. See journal/bugs/seed-114014207.md. */
@@ -39,6 +41,26 @@ class FullDiskRebuildTest {
 
         cluster.waitUntil(() -> !requests.isEmpty());
         assertThat(cluster.getNode(3).isRecovered()).isTrue();
+    }
+
+    /** The fake's flush needs no space of its own, so a hung flush stands for one that does not fit. */
+    @Test
+    void fullDiskIsRebuiltAlthoughItsFlushDoesNotFit() {
+        DigestMachine original = cluster.getMachine(2);
+        BooleanSupplier isRebuilt = () -> cluster.getMachine(2) != null && cluster.getMachine(2) != original;
+        Runnable allowTables = beginStalledRebuild();
+        fillDisk();
+        cluster.getNode(2).disk.setFlushHung(true);
+
+        allowTables.run();
+        cluster.scheduler.runFor(120_000);
+
+        assertThat(cluster.getMachine(2)).isNotSameAs(original);
+        KnownBugs.expectFailure(
+                "capacity-2", () -> assertThat(isRebuilt.getAsBoolean()).isTrue());
+        cluster.getNode(2).disk.resetCapacity();
+        cluster.getNode(2).disk.setFlushHung(false);
+        cluster.waitUntil(isRebuilt);
     }
 
     /** Makes node 3 discard its state. No node gets a snapshot's tables until the returned task runs. */
