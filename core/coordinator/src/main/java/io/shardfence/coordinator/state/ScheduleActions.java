@@ -147,11 +147,11 @@ public final class ScheduleActions {
                         .equals(record.getSchedule().getRepository().getRepositoryId())) {
             return false;
         }
-        String damagedId = Repositories.getDamagedBackupId(
-                jobRecord.getState(), job.getFailure().getReason());
-        return damagedId.isEmpty()
-                ? job.getFailure().getReason().startsWith(Repositories.NO_INTACT_BACKUP)
-                : damagedId.compareTo(record.getBackup()) >= 0;
+        String reason = job.getFailure().getReason();
+        String damagedId = Repositories.getDamagedBackupId(jobRecord.getState(), reason);
+        // A prune names the newest backup of its beginning, on which the schedule may have built an increment since.
+        return reason.startsWith(Repositories.NO_INTACT_BACKUP)
+                || (!damagedId.isEmpty() && damagedId.compareTo(record.getBackup()) >= 0);
     }
 
     private void recordPublication(BackupScheduleState.Builder updated, Job job, long cutTimeUs) {

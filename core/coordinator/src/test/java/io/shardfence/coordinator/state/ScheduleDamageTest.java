@@ -83,6 +83,15 @@ class ScheduleDamageTest {
     }
 
     @Test
+    void pruneThatFindsNoIntactBackupRequiresAFullOneAfterALaterIncrement() {
+        beginPrune("prune");
+        publishBackup(BackupSummary.newBuilder().setBackup("3").setIncremental(true));
+        failJob("prune", Repositories.NO_INTACT_BACKUP + ", and " + Repositories.formatNewestDamage("2"));
+
+        assertThat(getSchedule().getNeedsFullBackup()).isTrue();
+    }
+
+    @Test
     void failureThatNamesTheLastBackupWithdrawsItFromVersion9() {
         Command.Builder finish = Command.newBuilder().setId("finish");
         finish.getRecordBackupBuilder().setBackup("2").setEvent(BackupEvent.BACKUP_EVENT_FINISH);
