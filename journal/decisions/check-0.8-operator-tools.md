@@ -1,7 +1,7 @@
 # Check of the operator's tools
 
 A model that wrote none of the code read the code of backups, and ran the tools at 575ce79d on real processes. S3 was a mock, and the machine had a load average of up to 230 on 32 cores.
-It saw no lost or wrong row, no intact backup that failed to restore, and no prune of a needed file. It found seven smaller faults, and fixed none. None has a test yet.
+It saw no lost or wrong row, no intact backup that failed to restore, and no prune of a needed file. It found seven smaller faults, which others then fixed: `custody-1.md` to `custody-7.md` in [bugs/](../bugs).
 
 ## Finds
 

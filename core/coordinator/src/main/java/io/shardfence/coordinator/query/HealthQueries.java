@@ -390,8 +390,9 @@ public record HealthQueries(LeaderContext context, HealthProber prober) {
      * shard has not reported to this process.
      */
     private boolean isForming(int shard) {
-        return context.state().recovery.isUnfinished()
-                        || context.reports().getReport(shard).getReportNumber() == 0
+        boolean isSequenceUnknown = context.state().recovery.isUnfinished()
+                || context.reports().getReport(shard).getReportNumber() == 0;
+        return isSequenceUnknown
                 ? context.state().getTopology().getShards(shard).getStatus() == ShardStatus.SHARD_STATUS_FORMING
                 : context.reports().getReport(shard).getSequence() == 0;
     }
