@@ -28,10 +28,10 @@ Not tried: a cluster with nodes of both releases, and changes of the coordinator
 `ContradictingShardsTest` passed 7 times, 3 of them on two cores beside busy loops. Reading it showed no race.
 
 `RepeatedCommandsTest` passed 11 times, 3 of them pinned likewise, and once while random nodes were paused for up to 3 s. With pauses of up to 7 s, two of five roles failed.
-A backup exits 75 if the only server is silent for about 2 s during its probe, whatever `--timeout` says. The preparations required exit code 0, and a scenario's fixed id would have ended in a true exit code 3.
+A backup exited 75 if the only server was silent for about 2 s during its probe, whatever `--timeout` said. The preparations required exit code 0, and a scenario's fixed id would have ended in a true exit code 3.
 
-For that cause alone, the test now waits for the server and runs a new job. The final exit code and the effect are checked as before.
-It then passed three runs with such pauses, and one run of the role `admin` with a pause of 4.5 s before every backup, which took both new branches. Nobody else has reviewed this change.
+For that cause alone, the test was changed to wait for the server and run a new job. The final exit code and the effect were checked as before.
+It then passed three runs with such pauses, and one run of the role `admin` with a pause of 4.5 s before every backup, which took both new branches. That change was then undone, because [probes-1](../bugs/probes-1.md) fixes the product.
 
 ## Changed tests
 

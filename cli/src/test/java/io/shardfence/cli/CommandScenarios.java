@@ -22,7 +22,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 
 /**
  * A use of each command that calls the cluster, with the check of its effect. The scenarios run in this order on one cluster, which has one
@@ -33,24 +32,9 @@ final class CommandScenarios {
     static final Set<String> OPERATING_ROLES = Set.of("admin", "operator");
     static final Set<String> ADMIN_ROLES = Set.of("admin");
 
-    /** A run without a lost reply has an unknown outcome only if its own timeout expires, or if no repetition can help. */
-    static final int MAX_FAULT_FREE_RUN_COUNT = 20;
-
-    private static final Pattern SILENT_SERVER_PATTERN =
-            Pattern.compile("no server could open .* server-1: (does not answer|is down)|only 0 of [01] servers find");
-
     /** Each scenario's command has this id, if it takes one. */
     static String getId(String command) {
         return command.replace(' ', '-');
-    }
-
-    /**
-     * Returns whether a repository job has failed before its first change, because the only server was silent. That takes a stall of 2 s,
-     * whatever the job's timeout.
-     */
-    static boolean hasFailedOnSilentServer(CliResult result) {
-        return result.exitCode() != OK
-                && SILENT_SERVER_PATTERN.matcher(result.out()).find();
     }
 
     /**
@@ -342,10 +326,6 @@ final class CommandScenarios {
         TestCluster.waitUntil("the jobs end", () -> admin.getStatus().getActiveJobsCount() == 0);
     }
 
-    void awaitServer() {
-        TestCluster.waitUntil("the server is up", () -> admin.getStatus().getDownNodesCount() == 0);
-    }
-
     private int locateUnderHold(String key) {
         runCommand("stop");
         return runCommand("locate " + key).parseJson().get("owner").asInt();
@@ -353,13 +333,7 @@ final class CommandScenarios {
 
     private void takeBackup() throws IOException {
         writeRow("row-" + ++preparationCount);
-        String[] arguments = {"backup", "--unencrypted", getRepositoryOption(), "--json", "--timeout=2m"};
-        CliResult result = cluster.runCli(arguments);
-        for (int count = 1; count < MAX_FAULT_FREE_RUN_COUNT && hasFailedOnSilentServer(result); count++) {
-            awaitServer();
-            result = cluster.runCli(arguments);
-        }
-        result.expectExitCode(OK);
+        runCommand("backup --unencrypted " + getRepositoryOption());
     }
 
     private void writeRow(String key) throws IOException {
@@ -399,11 +373,9 @@ final class CommandScenarios {
                 .anyMatch(hold -> hold.getStopId().equals(stopId));
     }
 
-    /** The replacement of a job that has failed on a silent server has a numeric suffix. */
     private boolean hasCommitted(String jobId) {
         return admin.getJobs("").getJobsList().stream()
-                .anyMatch(job ->
-                        job.getId().matches(jobId + "(-\\d+)?") && job.getState() == JobState.JOB_STATE_COMMITTED);
+                .anyMatch(job -> job.getId().equals(jobId) && job.getState() == JobState.JOB_STATE_COMMITTED);
     }
 
     private boolean isRecordedAsOk(String command) {

@@ -30,6 +30,9 @@ import picocli.CommandLine;
  */
 @Timeout(1_200)
 class RepeatedCommandsTest {
+    /** A run without a lost reply has an unknown outcome only if its own timeout expires, or if no repetition can help. */
+    private static final int MAX_FAULT_FREE_RUN_COUNT = 20;
+
     private static final CommandLine ROOT_COMMAND = Subcommands.createRoot();
 
     @RegisterExtension
@@ -51,7 +54,7 @@ class RepeatedCommandsTest {
                 boolean isPermitted = entry.getValue().permittedRoles().contains(role);
                 Scenario scenario = entry.getValue().setup().prepareScenario(scenarios);
 
-                List<CliResult> runs = repeatCommand(scenarios, entry.getKey(), scenario, password);
+                List<CliResult> runs = repeatCommand(entry.getKey(), scenario, password);
 
                 CliResult last = runs.get(runs.size() - 1);
                 String description = entry.getKey() + " as " + role + ": " + runs;
@@ -70,22 +73,16 @@ class RepeatedCommandsTest {
         }
     }
 
-    private List<CliResult> repeatCommand(
-            CommandScenarios scenarios, String command, Scenario scenario, String password) throws Exception {
-        String id = CommandScenarios.getId(command);
+    private List<CliResult> repeatCommand(String command, Scenario scenario, String password) throws Exception {
+        String[] arguments = createArguments(command, scenario);
         List<CliResult> runs = new ArrayList<>();
         int faultFreeRunCount = 0;
-        while (faultFreeRunCount < CommandScenarios.MAX_FAULT_FREE_RUN_COUNT) {
-            String[] arguments = createArguments(command, id, scenario);
+        while (faultFreeRunCount < MAX_FAULT_FREE_RUN_COUNT) {
             LostReplies fault = new LostReplies(
                     runs.size(), () -> Credentials.runWithPassword(password, () -> Cli.runCommand(arguments)));
             CliResult result = fault.runCommand();
             runs.add(result);
-            if (result.out().contains("only a new --id repeats it")
-                    && CommandScenarios.hasFailedOnSilentServer(result)) {
-                id = CommandScenarios.getId(command) + "-" + runs.size();
-                scenarios.awaitServer();
-            } else if (!isUnknown(result, fault.hasLostReply())) {
+            if (!isUnknown(result, fault.hasLostReply())) {
                 return runs;
             }
             faultFreeRunCount += fault.hasLostReply() ? 0 : 1;
@@ -94,12 +91,12 @@ class RepeatedCommandsTest {
         return runs;
     }
 
-    private String[] createArguments(String command, String id, Scenario scenario) {
+    private String[] createArguments(String command, Scenario scenario) {
         List<String> arguments = new ArrayList<>(List.of(command.split(" ")));
         arguments.addAll(
                 List.of("--json", "--cluster=" + cluster.getLocalCluster().getClusterFilePath()));
         if (findCommand(command).getCommandSpec().findOption("--id") != null) {
-            arguments.add("--id=" + id);
+            arguments.add("--id=" + CommandScenarios.getId(command));
         }
         if (!scenario.arguments().contains("--timeout")) {
             arguments.add("--timeout=2m");

@@ -24,6 +24,7 @@ final class MarkerVote {
     private static final int MAX_WRITER_COUNT = 3;
     private static final String WRITE_RECORD = "marker-write";
     private static final String TIMEOUT_RECORD = "marker-vote";
+    private static final String WAIT_REASON = "the servers to open the repository";
 
     private final StagedDriver driver;
     private final MarkerWrite write;
@@ -31,6 +32,7 @@ final class MarkerVote {
     private final List<Integer> serversWithoutMarker = new ArrayList<>();
     private int serverCount;
     private int findCount;
+    private boolean hasAnyReply;
 
     private MarkerVote(StagedDriver driver, MarkerWrite write) {
         this.driver = driver;
@@ -80,23 +82,24 @@ final class MarkerVote {
     }
 
     private void writeMarker() {
-        driver.job.setWaitReason("the servers to open the repository");
+        driver.job.setWaitReason(WAIT_REASON);
         driver.runTask(
                 RepositoryTask.newBuilder()
                         .setMark(write.getRequest().toBuilder().setWrites(true)),
                 write.getWritersList(),
                 0,
-                written -> askServers(),
+                written -> driver.waitUntil("a live server", () -> !driver.listUsableServers().isEmpty(), this::askServers),
                 driver::failJob);
     }
 
     private void askServers() {
+        driver.job.setWaitReason(WAIT_REASON);
         List<Integer> servers = driver.listUsableServers();
         serverCount = servers.size();
         unansweredServers.addAll(servers);
         driver.getScope().forEachIndex(serverCount, index -> askServer(servers.get(index)), () -> {});
         driver.scheduleTimeout(TIMEOUT_RECORD, driver.job.getTimeoutMs(), () -> {
-            if (serverCount == 0 || !unansweredServers.isEmpty()) {
+            if (!unansweredServers.isEmpty()) {
                 endVote();
             }
         });
@@ -106,6 +109,7 @@ final class MarkerVote {
         driver.askServer(server, RepositoryTask.newBuilder().setMark(write.getRequest()), new RemoteWork.Listener() {
             @Override
             public void onComplete(JobReply reply) {
+                hasAnyReply = true;
                 recordAnswer(
                         server,
                         reply.getResult().getHasMarker() ? () -> findCount++ : () -> serversWithoutMarker.add(server));
@@ -113,6 +117,7 @@ final class MarkerVote {
 
             @Override
             public void onFailure(Collection<JobReply> failures, String reason) {
+                hasAnyReply |= !failures.contains(JobReply.getDefaultInstance());
                 recordAnswer(server, () -> {});
             }
         });
@@ -134,7 +139,7 @@ final class MarkerVote {
             driver.endStage(JobStep.newBuilder().setMarker(write.getRequest().getMarker()));
         } else if (write.getRound() < MAX_WRITER_COUNT && !serversWithoutMarker.isEmpty()) {
             startRound(driver, write.getRound() + 1, serversWithoutMarker);
-        } else {
+        } else if (hasAnyReply || !driver.repeatSilentRound(TIMEOUT_RECORD, new MarkerVote(driver, write)::askServers)) {
             driver.failJob(Outcomes.createRetryable("only " + findCount + " of " + serverCount
                     + " servers find a file that one of them has written to "
                     + driver.job.getDescription().getRepository()

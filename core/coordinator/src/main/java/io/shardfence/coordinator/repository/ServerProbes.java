@@ -117,6 +117,10 @@ final class ServerProbes {
             }
             return;
         }
+        if (!isOpenedAnywhere && countAnsweredFailures() == 0 && driver.repeatSilentRound(TIMEOUT_RECORD, () -> probeServers(driver, onSuccess))) {
+            driver.records.removeRecord(GRACE_RECORD);
+            return;
+        }
         boolean needsAllViews = !hasBackups && countAnsweredFailures() > toleratedCount;
         String location = driver.job.getDescription().getRepository();
         String refusals = joinReasons(failure -> failure.progress().getRefusesLocation()

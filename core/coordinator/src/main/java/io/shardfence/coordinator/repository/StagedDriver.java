@@ -45,6 +45,8 @@ abstract class StagedDriver implements RepositoryJobDriver {
     /** A job that has committed cannot be undone, so it retries for this many times its timeout. */
     private static final int TIMEOUTS_AFTER_COMMIT = 10;
 
+    private static final long REPETITION_DELAY_MS = 250;
+
     private static final String WITNESS_RECORD = "witnesses";
     private static final String NO_ACCESS_RECORD = "servers-without-access";
 
@@ -268,6 +270,21 @@ abstract class StagedDriver implements RepositoryJobDriver {
     final void askServer(int server, RepositoryTask.Builder task, RemoteWork.Listener listener) {
         long taskId = computeTaskId(task) + server;
         RemoteWork.startWork(scope, getRecordId(taskId), List.of(server), 0, createTaskCalls(task, taskId), listener);
+    }
+
+    /**
+     * For a round of {@link #askServer} that has ended without any answer, and so shows nothing about the repository. Runs {@code nextRound}
+     * once a server is live, so that it asks anew. Returns false instead if {@code timeoutRecord} is older than the job's timeout.
+     */
+    final boolean repeatSilentRound(String timeoutRecord, Runnable nextRound) {
+        if (records.getElapsedMs(timeoutRecord) >= job.getTimeoutMs()) {
+            return false;
+        }
+        records.removeRecords(record -> record.getWork().getHasFailed());
+        scope.scheduleAction(
+                REPETITION_DELAY_MS,
+                () -> waitUntil("a live server", () -> !listUsableServers().isEmpty(), nextRound));
+        return true;
     }
 
     private void runTask(
