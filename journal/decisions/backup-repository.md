@@ -118,7 +118,7 @@ Every backup first asks each server what it sees at that location:
 | Sees no repository, or another without backups | Exit 3 if this is the repository's first backup. Otherwise a warning, and other replicas upload. |
 | Meets an error, or hangs on the location for `--timeout` | Exit 75 if this is the repository's first backup, and more than a tenth of the servers fail so. Otherwise a warning, and other replicas upload. The last tenth gets only 3 s more than the others. |
 | Sees a copy of this repository | As if it saw none. The command writes a marker file into `jobs/`, which a copy lacks. For a scheduled job one server writes it, and the job fails unless most servers find it beside the schedule's last backup. |
-| Is down or unreachable | A warning, and other replicas upload. |
+| Is down or unreachable | A warning, and other replicas upload. If no server answers, the job [asks again](../bugs/probes-1.md) until `--timeout`. |
 
 Without its mount, a directory looks like a location that was never used. So the cluster records which repository it has used at each location, for a backup or a restore.
 If the command finds none there, or another one, `backup` exits 3 and writes nothing. Pass `--new-repository` once if that is intended.

@@ -69,7 +69,9 @@ class SilentServersTest {
     void backupFailsAtItsTimeoutIfNoProbeIsAnswered(boolean changesLeader) {
         dropsCall = call -> call.getTask().hasProbe();
         if (changesLeader) {
-            simulation.getScheduler().repeat(3_000, () -> simulation.getOperator().requestStepDown(3_000));
+            simulation
+                    .getScheduler()
+                    .repeat(3_000, () -> simulation.getOperator().requestStepDown(3_000));
         }
         submitBackup();
 
@@ -92,7 +94,8 @@ class SilentServersTest {
 
     @Test
     void scheduledBackupRepeatsAnUnansweredMarkerVote() {
-        dropsCall = call -> call.getTask().hasMark() && !call.getTask().getMark().getWrites();
+        dropsCall =
+                call -> call.getTask().hasMark() && !call.getTask().getMark().getWrites();
         sendRequest(repository.createScheduleRequest("on", 600_000));
 
         for (long elapsedMs = 0; elapsedMs < SILENCE_MS; elapsedMs += 500) {
@@ -103,7 +106,8 @@ class SilentServersTest {
         assertThat(repository.listPublishedIds()).isEmpty();
         dropsCall = call -> false;
 
-        simulation.waitUntil("the backup is published", () -> !repository.listPublishedIds().isEmpty());
+        simulation.waitUntil(
+                "the backup is published", () -> !repository.listPublishedIds().isEmpty());
     }
 
     private List<Integer> listServers() {

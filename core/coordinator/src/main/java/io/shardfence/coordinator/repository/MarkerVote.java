@@ -88,7 +88,8 @@ final class MarkerVote {
                         .setMark(write.getRequest().toBuilder().setWrites(true)),
                 write.getWritersList(),
                 0,
-                written -> driver.waitUntil("a live server", () -> !driver.listUsableServers().isEmpty(), this::askServers),
+                written -> driver.waitUntil(
+                        "a live server", () -> !driver.listUsableServers().isEmpty(), this::askServers),
                 driver::failJob);
     }
 
@@ -139,7 +140,8 @@ final class MarkerVote {
             driver.endStage(JobStep.newBuilder().setMarker(write.getRequest().getMarker()));
         } else if (write.getRound() < MAX_WRITER_COUNT && !serversWithoutMarker.isEmpty()) {
             startRound(driver, write.getRound() + 1, serversWithoutMarker);
-        } else if (hasAnyReply || !driver.repeatSilentRound(TIMEOUT_RECORD, new MarkerVote(driver, write)::askServers)) {
+        } else if (hasAnyReply
+                || !driver.repeatSilentRound(TIMEOUT_RECORD, new MarkerVote(driver, write)::askServers)) {
             driver.failJob(Outcomes.createRetryable("only " + findCount + " of " + serverCount
                     + " servers find a file that one of them has written to "
                     + driver.job.getDescription().getRepository()

@@ -117,7 +117,9 @@ final class ServerProbes {
             }
             return;
         }
-        if (!isOpenedAnywhere && countAnsweredFailures() == 0 && driver.repeatSilentRound(TIMEOUT_RECORD, () -> probeServers(driver, onSuccess))) {
+        if (!isOpenedAnywhere
+                && countAnsweredFailures() == 0
+                && driver.repeatSilentRound(TIMEOUT_RECORD, () -> probeServers(driver, onSuccess))) {
             driver.records.removeRecord(GRACE_RECORD);
             return;
         }
