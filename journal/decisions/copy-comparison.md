@@ -27,7 +27,7 @@ The comparison has its own cursor in `ScrubProgress`, so it survives elections a
 
 ## Not covered
 
-Only owned rows are compared. Staged copies, delete records and metadata rest on the checksums of their blocks and files. A voter that is rebuilt in place keeps its old rows until the comparison [only if its disk has room](../bugs/known-1.md#rebuilds-in-place).
+Only owned rows are compared, so the comparison is [repeated when staged rows commit](../bugs/rows-2.md). Delete records and metadata rest on the checksums of their blocks and files. A voter that is rebuilt in place keeps its old rows until the comparison [only if its disk has room](../bugs/known-1.md#rebuilds-in-place).
 
 ## The rules in detail
 

@@ -16,6 +16,7 @@ byte maxDrops; /* A drop, a rebuild from that replica and a flip on the third le
 byte maxRebuilds = 1; /* besides those of the scrub */
 byte maxDisputedRebuilds; /* further ones, while the row is disputed */
 bool keepsFormerRow; /* A good row that a rebuild replaces stays on its server. No copy runs, since it can send a wrong row after two rebuilds. */
+bool isStaged; /* The row belongs to an uncommitted incoming copy, so no comparison reads it. */
 
 mtype = {
   NoWrongRowMoves, NoFalseMismatch, NoFlippedRowSpreads, GoodRowSurvives, LastCopyIsKept,
@@ -28,6 +29,7 @@ mtype = {
   unchecked_rebuild,       /* a snapshot's rows are not checked */
   copy_outvotes_original,  /* the scrub counts replicas, not origins */
   copies_end_dispute,      /* a dispute ends when rebuilds have made all replicas copies of one */
+  staged_row_is_compared,  /* a comparison of the owned rows clears the origin of a staged row too */
   uncompared_deletion,     /* a replaced voter deletes its row without the leader's verdict */
   copies_release_row       /* the verdict omits that the compared replicas were copies of one */
 };
@@ -42,6 +44,7 @@ byte writeCount, flipCount, dropCount, rebuildCount;
 byte appliedWrites[REPLICAS];
 byte rows[REPLICAS];
 byte origins[REPLICAS];      /* ReplicaOrigin */
+byte stagedOrigins[REPLICAS]; /* InheritedCopies */
 bool isDisputed, hadMismatch, isSent;
 bool hasFormerRow;           /* FormerReplicas */
 bool hadSingleOrigin;        /* ScrubProgress.single_origin_step_count has changed since then */
@@ -60,7 +63,7 @@ byte each, rightRow;           /* temporaries */
 
 #define hasIndependentPeer(n) (origins[next(n)] != origins[n] || origins[previous(n)] != origins[n])
 #define canConfirm(n, other) (origins[n] != origins[other] || !hasIndependentPeer(n) || HAS_RACE(copy_confirms_source))
-#define canBeginStep(n, other) (!keepsFormerRow && !hasStep && !isSent && !isDisputed && canConfirm(n, other))
+#define canBeginStep(n, other) (!isStaged && !keepsFormerRow && !hasStep && !isSent && !isDisputed && canConfirm(n, other))
 inline BeginStep(first, second) {
   printf("STEP BeginStep exporter=%d confirmer=%d\n", first, second);
   hasStep = true;
@@ -108,6 +111,7 @@ inline copyReplica(target, original) {
   rows[target] = rows[original];
   appliedWrites[target] = appliedWrites[original];
   origins[target] = origins[original];
+  stagedOrigins[target] = stagedOrigins[original];
   EndStep()
 }
 
@@ -147,6 +151,17 @@ inline Decide(n) {
   isDisputed = false
 }
 
+/* ---- A staged row: InheritedCopies. Its commit restores the origins that a comparison of the owned rows has cleared. ---- */
+
+inline CommitStagedRow() {
+  printf("STEP CommitStagedRow\n");
+  FOR_EACH(each, REPLICAS) {
+    origins[each] = (HAS_RACE(staged_row_is_compared) -> origins[each] : stagedOrigins[each]);
+    stagedOrigins[each] = 0
+  };
+  isStaged = false
+}
+
 /* ---- The row of a replaced voter: FormerReplicas. After a pass of copies only an operator deletes it. ---- */
 
 #define areAllCompared (origins[0] == 0 && origins[1] == 1 && origins[2] == 2 && !isDisputed)
@@ -171,18 +186,20 @@ proctype Replica(byte n) {
   :: ACTION(canBeginStep(n, previous(n)), BeginStep(n, previous(n)))
   :: ACTION(canRebuild(next(n)), Rebuild(n, next(n)))
   :: ACTION(canRebuild(previous(n)), Rebuild(n, previous(n)))
-  :: ACTION(areAllCurrent && isRight(n) && !needsOperator, Decide(n))
+  :: ACTION(isStaged && origins[n] != n, printf("STEP CompareOwnedRows replica=%d\n", n); origins[n] = n)
+  :: ACTION(!isStaged && areAllCurrent && isRight(n) && !needsOperator, Decide(n))
   od
 }
 
 proctype Leader() {
   do
   :: ACTION(writeCount < maxWrites, printf("STEP Write\n"); writeCount++)
+  :: ACTION(isStaged, CommitStagedRow())
   :: ACTION(canCompare, CompareDigests())
   :: ACTION(canDeleteFormerRow, DeleteFormerRow())
   :: ACTION(needsOperator && areAllCurrent && isGood(0) && isGood(1) && isGood(2), printf("STEP DeleteSavedRows\n"); isDisputed = false)
   :: ACTION(hasStep, printf("STEP AbandonStep\n"); EndStep())
-  :: ACTION(areAllCurrent && !isRight(0) && !isRight(1) && !isRight(2), printf("STEP LeaveUndecided\n"); isDisputed = true)
+  :: ACTION(!isStaged && areAllCurrent && !isRight(0) && !isRight(1) && !isRight(2), printf("STEP LeaveUndecided\n"); isDisputed = true)
   od
 }
 
@@ -190,7 +207,7 @@ init {
   byte index;
   atomic {
     CONFIGURE;
-    FOR_EACH(index, REPLICAS) { rows[index] = FIRST_VALUE; origins[index] = index; run Replica(index) };
+    FOR_EACH(index, REPLICAS) { rows[index] = FIRST_VALUE; origins[index] = index; stagedOrigins[index] = (isStaged -> index : 0); run Replica(index) };
     run Leader()
   }
 }

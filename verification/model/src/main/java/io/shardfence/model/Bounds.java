@@ -104,6 +104,7 @@ enum Bounds {
     WATCHED_KEY(Specification.WATCH, "maxOtherWrites = 3; maxFailovers = 2"),
     CACHED_READS(Specification.PERMITS, "maxReads = 2"),
     DROPPED_ROW(Specification.CONFIRMATION, "maxDrops = 1; maxDisputedRebuilds = 2"),
+    STAGED_ROW(Specification.CONFIRMATION, "maxDrops = 1; maxDisputedRebuilds = 2; isStaged = true"),
     REPLACED_VOTERS(Specification.CONFIRMATION, "maxDrops = 1; maxRebuilds = 3; keepsFormerRow = true"),
     FLIPPED_ROWS(Specification.CONFIRMATION, "maxFlips = 2; maxRebuilds = 2"),
     DIVERGENT_CHANGES(Specification.CHANGES, "maxDrops = 1"),

@@ -527,6 +527,8 @@ public enum Race implements KnownRace {
             Bounds.DROPPED_ROW,
             "NoWrongRowMoves",
             "A dispute ends when rebuilds have made all replicas copies of one."),
+    STAGED_ROW_IS_COMPARED(
+            Bounds.STAGED_ROW, "GoodRowSurvives", "A comparison of the owned rows clears the origin of staged rows."),
     COPY_CONFIRMS_SOURCE(Bounds.DROPPED_ROW, "NoWrongRowMoves", "A replica confirms the one that it was rebuilt from."),
     CONFIRMER_READS_LATER(
             Bounds.DROPPED_ROW, "NoFalseMismatch", "The two replicas of a batch read at different log indexes."),

@@ -1,5 +1,6 @@
 package io.shardfence.shard.state;
 
+import io.shardfence.protocol.env.VersionRange;
 import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.ScrubProgress;
 import io.shardfence.protocol.wire.ShardEntry;
@@ -12,6 +13,9 @@ import java.nio.ByteBuffer;
  */
 public final class ReplicaOrigin {
     private final ShardState state;
+    private final InheritedCopies inheritedCopies;
+    /** {@link ShardState#getCommitCount} after the previous entry. */
+    private long commitCount;
     /** 0 until the first entry is applied. */
     private int node;
     /** The origin if the running pass ends clean. */
@@ -21,13 +25,19 @@ public final class ReplicaOrigin {
 
     public ReplicaOrigin(ShardState state) {
         this.state = state;
+        inheritedCopies = new InheritedCopies(state);
+        commitCount = state.getCommitCount();
         byte[] stored = state.store.get(StoreKeys.ORIGIN);
         if (stored != null) {
             ByteBuffer buffer = ByteBuffer.wrap(stored);
             node = buffer.getInt();
             nextNode = buffer.getInt();
             comparedNode = buffer.hasRemaining() ? buffer.getInt() : 0;
-            if (nextNode > 0 && nextNode != state.env.nodeId()) {
+            inheritedCopies.decodeRecord(buffer);
+            if (tracksInheritedCopies() && getCopiedFromNode() != 0 && inheritedCopies.hasForeignWriter()) {
+                inheritedCopies.addStagedCopies(getNode());
+                saveNodes(node, nextNode);
+            } else if (nextNode > 0 && nextNode != state.env.nodeId()) {
                 saveNodes(node, nextNode);
             }
         }
@@ -44,8 +54,13 @@ public final class ReplicaOrigin {
 
     public void onEntryApplied(ShardEntry entry) {
         int ownNode = state.env.nodeId();
+        boolean hasCommitted =
+                state.getCommitCount() != commitCount || entry.getLoadStep().getCommittedCopyId() != 0;
+        commitCount = state.getCommitCount();
         if (node == 0) {
             saveNodes(ownNode, ownNode);
+        } else if (hasCommitted && !inheritedCopies.isEmpty()) {
+            restoreInheritedOrigin();
         } else if (entry.getScrubStep().getComparesRange()) {
             if (entry.getScrubStep().getFrom().equals(RowCursor.getDefaultInstance())) {
                 comparedNode = entry.getScrubStep().getNodesList().contains(ownNode) ? ownNode : 0;
@@ -66,6 +81,21 @@ public final class ReplicaOrigin {
         } else if (entry.hasScrubResult() && isCleanPass(entry.getScrubResult().getProgress())) {
             saveNodes(nextNode, nextNode);
         }
+    }
+
+    /**
+     * Inherited rows may be owned now, and neither an earlier nor a running comparison covers them, so the replica is an uncompared copy
+     * again. The commit of any copy counts, so that a replica and those rebuilt from it change their origin at the same entry.
+     */
+    private void restoreInheritedOrigin() {
+        int originNode = -inheritedCopies.getOriginNode();
+        inheritedCopies.removeEndedCopies();
+        comparedNode = 0;
+        saveNodes(originNode, originNode);
+    }
+
+    private boolean tracksInheritedCopies() {
+        return state.getClusterVersion() >= VersionRange.VERSION_9;
     }
 
     private void endComparison(boolean isEqual) {
@@ -89,12 +119,14 @@ public final class ReplicaOrigin {
         node = negateIfForeign(newNode);
         nextNode = negateIfForeign(newNextNode);
         comparedNode = negateIfForeign(comparedNode);
+        byte[] inherited = tracksInheritedCopies() ? inheritedCopies.encodeRecord() : new byte[0];
         state.store.put(
                 StoreKeys.ORIGIN,
-                ByteBuffer.allocate(3 * Integer.BYTES)
+                ByteBuffer.allocate(3 * Integer.BYTES + inherited.length)
                         .putInt(node)
                         .putInt(nextNode)
                         .putInt(comparedNode)
+                        .put(inherited)
                         .array());
     }
 }
