@@ -20,6 +20,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -290,7 +291,7 @@ public final class DirectiveSender {
         Set<Long> appliedMoveIds = report.getCopiesList().stream()
                 .filter(line -> line.getState() == CopyState.COPY_STATE_APPLIED)
                 .map(CopyReport::getMoveId)
-                .collect(Collectors.toSet());
+                .collect(Collectors.toCollection(TreeSet::new));
         return getCopies(report.getShard()).stream().anyMatch(tracked -> {
             long commitSequence = tracked.getSide(report.getShard()).commitSequence;
             return commitSequence != 0
