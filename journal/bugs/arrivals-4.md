@@ -6,7 +6,7 @@
 The bound was the shard count times 65,536, which is 262 million for 4,000 shards. 1.8 million chunks reach the 12 million that fill the default heap after about seven moves each.
 
 **Fix.** `ChunkClaims` uses only the departures above their recipient's map version, so `DepartureFilter` drops the others on arrival. A first inventory with more than 64 ranges whose recipients have not answered yet
-is requested again, and until then counts [without its departures](quorum-1.md). If a shard's version falls, all are requested again. The leader thus keeps 64 ranges for each shard, and the commits that a recipient lacks.
+is requested again, and until then counts with [only the latest departure of each chunk](departures-1.md). If a shard's version falls, all are requested again. The leader thus keeps 64 ranges for each shard, and the commits that a recipient lacks.
 
 | Rejected | Why |
 |---|---|

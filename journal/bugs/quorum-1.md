@@ -18,4 +18,4 @@ Even a shard that answered again counted 500 ms later than before. `MapRebuilder
 
 **Cost.** None: the leader keeps those chunks from the second inventory anyway.
 
-**Limit.** The evidence is [still lost](departures-1.md) until the next election if shard 2 dies in that interval after passing the range on to a further shard, which is down too.
+**Follow-up.** The evidence was [still lost](departures-1.md) if shard 2 died in that interval after passing the range on to a further shard, which was down too.

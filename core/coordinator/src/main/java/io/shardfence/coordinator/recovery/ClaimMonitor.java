@@ -31,6 +31,7 @@ final class ClaimMonitor {
     private final Map<Integer, ShardInventory> claims = new TreeMap<>();
     private final Map<Integer, Long> refreshTimesMs = new TreeMap<>();
     private final DepartureFilter departureFilter = new DepartureFilter(refreshTimesMs::clear);
+    private final LatestDepartures latestDepartures = new LatestDepartures();
     /** The map version of each claim that the last comparison has found outdated, by shard. */
     private Map<Integer, Long> outdatedVersions = Map.of();
 
@@ -44,10 +45,12 @@ final class ClaimMonitor {
     void onClaim(ShardInventory inventory) {
         ShardInventory claim = departureFilter.filterInventory(inventory);
         if (claim == null) {
-            // The filter now drops the departures to this shard, so its own chunks must count even if it never answers
-            // again.
+            // The filter now drops the departures to this shard, so its own chunks and departures must count even if it
+            // never answers again.
+            latestDepartures.addInventory(inventory);
             claim = inventory.toBuilder().clearDepartures().build();
         } else {
+            hasNewClaims |= latestDepartures.removeInventory(claim.getShard());
             refreshTimesMs.put(claim.getShard(), env.scheduler().getNowMs() + MAX_CLAIM_AGE_MS);
         }
         hasNewClaims |= !claim.equals(claims.put(claim.getShard(), claim));
@@ -73,18 +76,23 @@ final class ClaimMonitor {
         hasNewClaims = false;
         nextComparisonMs = Long.MAX_VALUE;
         Map<Integer, ShardInventory> comparedClaims = new TreeMap<>(claims);
-        env.scheduler().computeInBackground(() -> RecoveredMap.findOutdatedClaims(topology, comparedClaims), result -> {
-            outdatedVersions = result;
-            nextComparisonMs = env.scheduler().getNowMs() + MIN_COMPARISON_INTERVAL_MS;
-        });
+        LatestDepartures departures = latestDepartures.createCopy();
+        env.scheduler()
+                .computeInBackground(
+                        () -> RecoveredMap.findOutdatedClaims(topology, departures.completeClaims(comparedClaims)),
+                        result -> {
+                            outdatedVersions = result;
+                            nextComparisonMs = env.scheduler().getNowMs() + MIN_COMPARISON_INTERVAL_MS;
+                        });
     }
 
     private Topology addLostSplits(Topology topology) {
         Topology.Builder refined = topology.toBuilder();
-        for (ShardInventory claim : claims.values()) {
-            while (refined.getChunkCount() < claim.getFence().getChunkCount()) {
-                Topologies.splitChunks(refined);
-            }
+        int chunkCount = claims.values().stream()
+                .mapToInt(claim -> claim.getFence().getChunkCount())
+                .reduce(latestDepartures.getChunkCount(), Math::max);
+        while (refined.getChunkCount() < chunkCount) {
+            Topologies.splitChunks(refined);
         }
         return refined.build();
     }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.fakes.FakeProcess;
 import io.shardfence.fakes.FakeScheduler;
-import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.Lane;
@@ -76,7 +75,7 @@ class ClaimMonitorTest {
                 .containsOnly(OUTDATED_SHARD);
 
         runTicks();
-        KnownBugs.expectFailure("departures-1", assertion);
+        assertion.run();
 
         monitor.onClaim(recipient.build());
         runTicks();
