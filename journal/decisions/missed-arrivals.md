@@ -26,11 +26,11 @@
 **Costs,** counted and not timed. A commit writes one more key of about 50 bytes on each coordinator, which is never deleted, like the history. A donor keeps one hint for each range that it gave away, instead of one for each run of them.
 That is at most one for each chunk, and a redirect covers fewer chunks. An inventory grows by up to 2 MiB, and a recovery holds all of them in memory. [A later check](check-0.8-claims.md) has measured that.
 
-**Limits.** The first four are the open bug [arrivals-5](../bugs/arrivals-5.md).
+**Limits.** The first three are the open bug [arrivals-5](../bugs/arrivals-5.md).
 
 - Moves from before cluster version 9 are no evidence. A prepared copy of such a move is saved and named once the move has closed.
 - An inventory has only the latest 65,536 hints.
 - A recovery replaces the arrivals. A replica that was down during it, and is later a sole survivor, is judged only by what that recovery found.
-- A shard whose replicas and witnesses all start on old disks has no doubt. If it still has the chunks of the map, nothing compares it with the arrivals.
+- A shard whose replicas and witnesses all start on old disks has no doubt. It serves until the coordinators have compared its first report with the arrivals.
 - Rolled-back coordinators that commit further moves reuse map versions. Contested claims are therefore ordered by when their shard received each chunk, for its latest 256 extents.
   If the chunk itself has moved under both, no order is right, and the higher version wins.

@@ -1,7 +1,7 @@
 /*
  * The rows of one chunk after every shard has gone on from a survivor with any prefix of its log. The chunk may have left a shard and
  * returned, and a move may have been aborted after its Prepare and repeated. The coordinators survive, or are rebuilt from the shards
- * and from any prefix of their own log.
+ * and from any prefix of their own log. If they survive, the owner may have started on old disks, which raises no doubt.
  * The owner must then serve rows that are as new as any evidence shows, or name the chunk as incomplete.
  */
 
@@ -24,6 +24,7 @@ mtype = {
 mtype = {
   any_prepared_copy_commits, /* a correction does not compare the move id */
   owned_chunk_is_current,    /* it ignores the arrival of a chunk that the shard owns */
+  only_digest_begins_check,  /* a shard that owns the chunks of the map never begins a check */
   recovery_ignores_departures,
   recovery_ignores_log
 };
@@ -182,6 +183,11 @@ inline RebuildMap(anyShard) {
 
 /* ---- The owner's correction: MissedArrivals and OwnershipRepair ---- */
 
+/* For an owner whose digest matches. Its list names the last arrival: as a commit while that is unclosed, and then by its version. */
+#define lacksListedCommit (isCommitted && survivors[owner].receiptMoveId != arrivalMoveId && survivors[owner].mapVersion < mapVersion)
+#define lacksClosedArrival (!isCommitted && survivors[owner].mapVersion < mapVersion)
+#define isChecked (losesCoordinators || ((lacksListedCommit || lacksClosedArrival) && !HAS_RACE(only_digest_begins_check)))
+
 inline FinishRecovery(fallbackOwner) {
   printf("STEP FinishRecovery fallbackOwner=%d\n", fallbackOwner);
   hasCurrentRows = survivors[owner].owns && survivors[owner].mapVersion == mapVersion;
@@ -193,7 +199,7 @@ inline FinishRecovery(fallbackOwner) {
   :: isPrepared(owner) && (survivors[owner].receiptMoveId == arrivalMoveId || HAS_RACE(any_prepared_copy_commits)) ->
      markGoal(PreparedCopyIsCommitted, survivors[owner].mapVersion < mapVersion);
      servedRows = survivors[owner].stagedRows
-  :: survivors[owner].owns && (survivors[owner].mapVersion >= mapVersion || HAS_RACE(owned_chunk_is_current)) ->
+  :: survivors[owner].owns && (survivors[owner].mapVersion >= mapVersion || !isChecked || HAS_RACE(owned_chunk_is_current)) ->
      servedRows = survivors[owner].rows
   :: else ->
      markGoal(OutdatedRowsAreNamed, survivors[owner].owns);

@@ -420,6 +420,10 @@ public enum Race implements KnownRace {
             Bounds.OUTDATED_ROWS, "ServedRowsAreLatest", "A correction commits the prepared copy of an aborted move."),
     OWNED_CHUNK_IS_CURRENT(
             Bounds.OUTDATED_ROWS, "ServedRowsAreLatest", "A correction keeps the rows of a chunk that has returned."),
+    ONLY_DIGEST_BEGINS_CHECK(
+            Bounds.OUTDATED_ROWS,
+            "ServedRowsAreLatest",
+            "A shard with the chunks of the map ignores their later arrival."),
     RECOVERY_IGNORES_DEPARTURES(Bounds.OUTDATED_CLAIMS, "ServedRowsAreLatest", "A recovery ignores the donors' hints."),
     RECOVERY_IGNORES_LOG(
             Bounds.OUTDATED_CLAIMS, "ServedRowsAreLatest", "A recovery ignores the commits in its own log."),

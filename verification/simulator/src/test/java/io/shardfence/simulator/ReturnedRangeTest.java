@@ -29,7 +29,26 @@ class ReturnedRangeTest extends OutageScenario {
 
         script.startServersOnDisks(oldDisks);
 
-        expectOutdatedRows(lastValue);
+        assertThat(listOutdatedKeys(lastValue)).isEmpty();
+    }
+
+    /** The check changes no chunk, so the shard's map version stays below that of the arrival. */
+    @Test
+    void shardServesAfterLosingTheArrivalAndTheDepartureOfARange() {
+        startCluster(ClusterShape.createStopped(6, 2, 4, 2, 4));
+        cluster.getScheduler().runFor(5_000);
+        List<FakeDisk> oldDisks = script.copyServerDisks();
+        moveRange("first", "0%..25%", 1);
+        moveRange("second", "0%..25%", 0);
+
+        script.startServersOnDisks(oldDisks);
+
+        moveRange("third", "75%..100%", 0);
+        assertThat(script.readValues().keySet())
+                .containsAll(IntStream.range(0, KEY_COUNT)
+                        .filter(key -> !MOVED_KEYS.contains(key))
+                        .boxed()
+                        .toList());
     }
 
     @Test
@@ -45,7 +64,8 @@ class ReturnedRangeTest extends OutageScenario {
 
         recoverFromSurvivors(replicas.subList(2, 3), replicas.subList(0, 2), false);
 
-        expectOutdatedRows(lastValue);
+        List<Integer> outdatedKeys = listOutdatedKeys(lastValue);
+        KnownBugs.expectFailure("arrivals-5", () -> assertThat(outdatedKeys).isEmpty());
     }
 
     /** Returns the last value from before the moves. */
@@ -58,11 +78,10 @@ class ReturnedRangeTest extends OutageScenario {
         return lastValue;
     }
 
-    private void expectOutdatedRows(long lastValue) {
-        List<Integer> outdatedKeys = script.readValues().entrySet().stream()
+    private List<Integer> listOutdatedKeys(long lastValue) {
+        return script.readValues().entrySet().stream()
                 .filter(row -> MOVED_KEYS.contains(row.getKey()) && row.getValue() <= lastValue)
                 .map(row -> row.getKey())
                 .toList();
-        KnownBugs.expectFailure("arrivals-5", () -> assertThat(outdatedKeys).isEmpty());
     }
 }

@@ -7,6 +7,7 @@ import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.env.DeferredTask;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.VersionRange;
+import io.shardfence.protocol.wire.ChunkTransfer;
 import io.shardfence.protocol.wire.CopyReport;
 import io.shardfence.protocol.wire.CopyState;
 import io.shardfence.protocol.wire.Envelope;
@@ -78,6 +79,10 @@ public final class DirectiveSender {
         long progressMs;
 
         int resendCount;
+        /** The reported map version from which {@link #missedArrivalVersion} derives, or -1. */
+        long comparedMapVersion = -1;
+
+        long missedArrivalVersion;
     }
 
     public DirectiveSender(LeaderContext context) {
@@ -116,6 +121,7 @@ public final class DirectiveSender {
             }
             if (tracked.copy.isCommitted()) {
                 lazyShards.add(shard);
+                getChannel(shard).comparedMapVersion = -1;
             } else if (tracked.freezeDirected && shard == tracked.copy.getDonor()) {
                 markUnfrozen(shard);
             } else {
@@ -238,6 +244,7 @@ public final class DirectiveSender {
             context.laggingShards().remove(shard);
         }
         compareOwnership(report);
+        compareArrivals(report);
         if (Directives.needsLossAcceptance(context, shard)
                 && !channel.message
                         .getDirective()
@@ -277,6 +284,31 @@ public final class DirectiveSender {
                 markChanged(shard);
             }
         } else if (context.contradictingShards().add(shard)) {
+            markChanged(shard);
+        }
+    }
+
+    /**
+     * A shard that has lost the departure and the return of a chunk matches the map, but reports a map version below that of a closed move.
+     * So does a delayed report, which only costs a list: the shard compares its present version.
+     */
+    private void compareArrivals(ShardReport report) {
+        int shard = report.getShard();
+        Channel channel = getChannel(shard);
+        if (!report.hasOwnershipDigest()
+                || report.getMapVersion() == channel.comparedMapVersion
+                || context.state().recovery.isUnfinished()) {
+            return;
+        }
+        Set<Long> unclosedMoveIds = channel.copies.stream()
+                .map(tracked -> tracked.copy.getMoveId())
+                .collect(Collectors.toCollection(LinkedHashSet::new));
+        channel.comparedMapVersion = report.getMapVersion();
+        channel.missedArrivalVersion = context.state().arrivals.listArrivals(shard, report.getMapVersion()).stream()
+                .filter(arrival -> !unclosedMoveIds.contains(arrival.getMoveId()))
+                .mapToLong(ChunkTransfer::getMapVersion)
+                .reduce(0, Math::max);
+        if (channel.missedArrivalVersion != 0) {
             markChanged(shard);
         }
     }
@@ -413,6 +445,7 @@ public final class DirectiveSender {
                             checksumMarker,
                             channel.copies,
                             abortConfirmations.getConfirmedMoveIds(shard),
+                            channel.missedArrivalVersion,
                             correctionGate.deferCorrection(context.reports().getReport(shard))))
                     .build();
             channel.builtMs = context.getNowMs();

@@ -24,6 +24,7 @@ final class Directives {
             long checksumMarker,
             Collection<TrackedCopy> copies,
             Collection<Long> confirmedAborts,
+            long missedArrivalVersion,
             boolean defersCorrection) {
         Topology topology = context.state().getTopology();
         Directive.Builder directive = context.inheritedLists().getSettings().toBuilder()
@@ -40,7 +41,9 @@ final class Directives {
                 .setCoordinatorNode(context.env().nodeId())
                 .setInitialChunks(topology.getShards(shard).getInitialChunks());
         if (Topologies.getClusterVersion(topology) >= VersionRange.VERSION_9) {
-            directive.setOwnershipDigest(context.state().map.getDigest(shard));
+            directive
+                    .setOwnershipDigest(context.state().map.getDigest(shard))
+                    .setMissedArrivalVersion(missedArrivalVersion);
         }
         if (needsLossAcceptance(context, shard)) {
             directive.setLossAcceptance(context.state().lossAcceptances.getLatest());

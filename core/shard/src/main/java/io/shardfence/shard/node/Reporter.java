@@ -196,6 +196,7 @@ final class Reporter {
                 .setHistoryNumber(state.getFence().getHistoryNumber())
                 .setRaftTerm(replica.getTerm())
                 .setReportNumber(++reportNumber)
+                .setMapVersion(state.getMapVersion())
                 .setScrub(state.getScrub())
                 .setByteCount(state.getByteCount());
         if (state.isInitialized()) {
@@ -208,8 +209,7 @@ final class Reporter {
                 state.getIncompletePositions(server.env().scheduler().getWallTimeUs()));
         if (state.doubtsOwnership()) {
             return builder.setOwnershipDoubtId(state.getFence().getOwnershipDoubtId())
-                    .setDoubtIsCheck(state.getFence().getDoubtIsCheck())
-                    .setMapVersion(state.getMapVersion());
+                    .setDoubtIsCheck(state.getFence().getDoubtIsCheck());
         }
         for (Copy copy : state.getCopies().getAll()) {
             CopyReport.Builder line = state.createCopyReport(copy);

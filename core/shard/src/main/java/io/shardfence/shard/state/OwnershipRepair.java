@@ -64,22 +64,48 @@ public final class OwnershipRepair {
     }
 
     /**
-     * Begins a check, and returns true, if the shard would not own the chunks of the map after {@code directive}. That is the only sign of a
-     * start of all its replicas and commit witnesses on old disks. The directive must not be applied then: it would drop the staged rows of
-     * a move that the coordinators have closed, which the correction commits.
+     * Begins a check, and returns true, if the shard would not own the chunks of the map after {@code directive}, or has lost their
+     * arrival. Those are the only signs of a start of all its replicas and commit witnesses on old disks. The directive must not be applied
+     * then: it would drop the staged rows of a move that the coordinators have closed, which the correction commits.
      */
     static boolean beginCheckIfContradicted(ShardState state, Directive directive) {
         if (state.doubtsOwnership()
                 || !directive.hasOwnershipDigest()
-                || predictDigest(state, directive) == directive.getOwnershipDigest()) {
+                || (predictDigest(state, directive) == directive.getOwnershipDigest()
+                        && !lacksArrival(state, directive))) {
             return false;
         }
         LOG.warn(
-                "shard={} owns other chunks than the coordinators' map assigns to it, as after a start on old disks; it serves nothing until they correct it",
+                "shard={} owns other chunks than the coordinators' map assigns to it, or older rows of them, as after a start on old disks; it serves nothing until they correct it",
                 state.shard);
         // Every replica derives the same id, which is not 0, and which no other directive yields.
         return beginCheck(
                 state, (HashCommon.murmurHash3(directive.getLeadershipId()) + 2 * directive.getSequence()) | 1);
+    }
+
+    private static boolean lacksArrival(ShardState state, Directive directive) {
+        long missedVersion = directive.getMissedArrivalVersion();
+        // A check that changes no chunk leaves the map version as it is, and must not repeat.
+        if (missedVersion > state.getMapVersion()
+                && missedVersion != state.getFence().getMissedArrivalVersion()) {
+            return true;
+        }
+        for (CopyDirective listed : directive.getCopiesList()) {
+            if (listed.getPhase() == MovePhase.MOVE_PHASE_COMMITTED
+                    && listed.getRecipient() == state.shard
+                    && listed.getMapVersion() > state.getMapVersion()) {
+                Copy copy = state.copies.findById(listed.getCopyId());
+                if (copy == null || !hasReceiptOrCommit(copy, listed)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private static boolean hasReceiptOrCommit(Copy copy, CopyDirective listed) {
+        return copy.getMoveId() == listed.getMoveId()
+                && (copy.hasReceipt() || copy.state == CopyState.COPY_STATE_APPLIED);
     }
 
     private static long predictDigest(ShardState state, Directive directive) {
@@ -130,9 +156,7 @@ public final class OwnershipRepair {
                 continue;
             }
             Copy copy = state.copies.findById(listed.getCopyId());
-            if (copy == null
-                    || copy.getMoveId() != listed.getMoveId()
-                    || !(copy.hasReceipt() || copy.state == CopyState.COPY_STATE_APPLIED)) {
+            if (copy == null || !hasReceiptOrCommit(copy, listed)) {
                 return false;
             }
             if (copy.hasReceipt()) {
