@@ -55,6 +55,7 @@ None of these has been reproduced.
 | Slow servers | On noisy machines servers judged themselves slow and normal in turn, which caused 20 shard elections a second among 950. |
 | RESP | On 12 just-started servers whose hosts withheld 20 to 55% of their time, 2.6% of the first 10 s failed. At twice the sustainable rate, 12% of the writes on an overloaded machine ended `UNKNOWN`. |
 | RESP | 157 operations [timed out at full size](bugs/fleet-1.md), untraced. One trial of a half-closed backlog on a lossy link [undid writes](decisions/check-0.8-exit-codes.md), and 504 more with logging did not show by which proof. |
+| Volumes | By reading, a coordinator's volume that is put back a second time beside a late coordinator [still counts as restored](bugs/resume-1.md). By reading, a manual `verify` that an increment overtakes [is ignored](bugs/floor-1.md) until the next backup. |
 | Full disks | With two disks lost in turn and two full disks, the model has a [loss](bugs/seed-114014207.md) that the product has not shown. |
 | HTTP | At a load average above 200 on 32 cores, several stops, starts and aborts had no answer within 33 s. By reading, only a stall of the node's event loop, or of the client, can outlast the 27 s timer of a command that is not pipelined. |
 | Backup | One write took 400 ms during `backup --output` at 400 shards; the cause is unknown. |
@@ -129,6 +130,7 @@ Since 0.7.0:
 
 - After a router's stall, the conflicting RESP writes of a stream above 0.6 MB/s [fail](bugs/known-2.md) where 0.7.0 could lose a write.
 - On `archive`, the slowest stop without a fault took 119 to 187 ms in three of four runs, against at most 76.
+- On a heap of 512 MiB, a restore of 30 layers from a slow S3 store took [115 s, against 42](decisions/check-0.8-job-commands.md) with all its threads.
 - Shards that `recover` has continued [wait for every other shard](bugs/arrivals-1.md).
 
 Stops among 400 processes took about 1 s, against 0.2 s before nodes were verified, on another saturated machine. On one machine the two builds took 1.75 and 0.99 s, once each. The cause is unknown.
