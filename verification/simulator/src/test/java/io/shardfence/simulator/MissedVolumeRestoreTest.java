@@ -4,10 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeDisk;
+import io.shardfence.fakes.FakeNetwork;
+import io.shardfence.fakes.KnownBugs;
+import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.ClusterHealthQuery;
+import io.shardfence.protocol.wire.Envelope;
+import io.shardfence.protocol.wire.MarkerVerdict;
 import io.shardfence.protocol.wire.VolumeMarker;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.SimulatedNode;
 import io.shardfence.simulator.fault.NodeFaults;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -146,6 +153,73 @@ class MissedVolumeRestoreTest extends OutageScenario {
 
         assertThat(countReadableRows()).as(this::describeNodes).isEqualTo(LostNodesScript.KEY_COUNT);
         cluster.getNode(6).start();
+        requireService();
+    }
+
+    /** A report from before the claim reaches the leader after it, and its verdict is the first that server 4 receives. */
+    @Test
+    void delayedReportDoesNotMakeAClaimedDiskOutdated() {
+        takeSnapshots(1, 3);
+        List<Envelope> unclaimedReports = new ArrayList<>();
+        List<MarkerVerdict> droppedVerdicts = new ArrayList<>();
+        FakeNetwork.MessageFilter filter = (sender, receiver, lane, message) -> {
+            MarkerVerdict verdict = message.getVolume().getVerdict();
+            if (sender == 4
+                    && message.getVolume().getReport().getVerdictId() != 0
+                    && !message.getVolume().getReport().getMarker().getClaimed()) {
+                unclaimedReports.add(message);
+            }
+            boolean isDropped = receiver == 4
+                    && message.getVolume().hasVerdict()
+                    && !verdict.getRequiresClaim()
+                    && !verdict.getOutdated();
+            if (isDropped) {
+                droppedVerdicts.add(verdict);
+            }
+            return !isDropped;
+        };
+        cluster.getNetwork().addFilter(filter);
+        restoreWithout(List.of(6));
+        script.simulation.waitUntil("the claim of server 4 is logged", () -> !droppedVerdicts.isEmpty());
+
+        int leaderId = cluster.findCoordinatorLeader().orElseThrow().getId();
+        cluster.getNetwork().injectMessage(4, leaderId, unclaimedReports.get(unclaimedReports.size() - 1), 0);
+        cluster.getScheduler().runFor(100);
+        cluster.getNetwork().removeFilter(filter);
+
+        long readableCount = countReadableRows();
+        KnownBugs.expectFailure("claim-1", () -> assertThat(readableCount).isEqualTo(LostNodesScript.KEY_COUNT));
+        cluster.getNode(6).start();
+        requireService();
+    }
+
+    /** Coordinator 2 has the only copy of the log since the restore, and fails after it has released the other two. */
+    @Test
+    void coordinatorVolumeThatComesBackAgainFormsNoMajorityWithTheLateOne() {
+        takeSnapshots(1, 3);
+        restoreWithout(List.of(3));
+        requireOk(Commands.createStartByStopId("release", "night"));
+        requireOk(Commands.createStop("later", "default", false));
+        assertThat(cluster.getNode(1).getDisk().getMarker()).isNotNull();
+        NodeFaults.powerOff(getNodes(1));
+        cluster.getNode(1).replaceDisk(snapshots.get(cluster.getNode(1)).copy());
+        cluster.getScheduler().runFor(100);
+
+        getNodes(1, 3).forEach(SimulatedNode::start);
+        script.simulation.waitUntil(
+                "coordinators 1 and 3 have their verdicts",
+                () -> getNodes(1, 3).stream().noneMatch(SimulatedNode::isParked));
+        NodeFaults.powerOff(getNodes(2));
+        cluster.getScheduler().runFor(10_000);
+        cluster.getNode(2).start();
+        cluster.getScheduler().runFor(TIMEOUT_MS);
+
+        assertThat(script.countLostWrites()).isZero();
+        AdminRequest.Builder query =
+                AdminRequest.newBuilder().setClusterHealth(ClusterHealthQuery.getDefaultInstance());
+        boolean isHealthy = script.runRequest(query).getClusterHealth().getOk();
+        KnownBugs.expectFailure("claim-2", () -> assertThat(isHealthy).isTrue());
+        recoverCoordinators(false);
         requireService();
     }
 
