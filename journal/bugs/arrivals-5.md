@@ -10,7 +10,7 @@
 
 **Fix.** Every report has the shard's map version. If a closed move to the shard has a higher one, `DirectiveSender` sends a list that names it, and the shard begins an ownership check.
 So does a listed commit to the shard for which it has no receipt. The existing correction then saves the older rows and names the range. Both rules apply from cluster version 9.
-A check that changes no chunk does not raise the map version. The shard's fence therefore keeps the named version, and the same value begins no second check.
+A check that changes no chunk does not raise the map version. The shard's fence therefore keeps the named version, and the same value begins no second check. An election of the coordinators [clears that value](version-1.md).
 
 | Rejected | Why |
 |---|---|

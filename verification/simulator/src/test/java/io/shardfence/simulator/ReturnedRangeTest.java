@@ -3,6 +3,7 @@ package io.shardfence.simulator;
 import static io.shardfence.simulator.LostNodesScript.KEY_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeDisk;
 import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.Positions;
@@ -10,6 +11,8 @@ import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.SimulatedNode;
 import io.shardfence.simulator.fault.NodeFaults;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -49,6 +52,32 @@ class ReturnedRangeTest extends OutageScenario {
                         .filter(key -> !MOVED_KEYS.contains(key))
                         .boxed()
                         .toList());
+    }
+
+    /** Shard 1 has lost the arrival and the departure of the range, so its check changes no chunk. */
+    @Test
+    void checkIsNotRepeatedAfterAnElectionOfTheCoordinators() {
+        startCluster(ClusterShape.createStopped(6, 2, 4, 2, 4));
+        cluster.getScheduler().runFor(5_000);
+        List<FakeDisk> oldDisks = script.copyServerDisks();
+        moveRange("first", "0%..25%", 1);
+        moveRange("second", "0%..25%", 0);
+        script.startServersOnDisks(oldDisks);
+        Set<Integer> checkingShards = new TreeSet<>();
+        cluster.getNetwork().addFilter((sender, receiver, lane, message) -> {
+            if (message.getShardReport().getOwnershipDoubtId() != 0) {
+                checkingShards.add(message.getShardReport().getShard());
+            }
+            return true;
+        });
+        cluster.getScheduler().runFor(5_000);
+        assertThat(checkingShards).isEmpty();
+
+        script.restartNodes(getNodes(1, 2, 3));
+        cluster.getScheduler().runFor(5_000);
+
+        requireOk(Commands.createStop("last-stop", "default", true));
+        KnownBugs.expectFailure("version-1", () -> assertThat(checkingShards).isEmpty());
     }
 
     @Test
