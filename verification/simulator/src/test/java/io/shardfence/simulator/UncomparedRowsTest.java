@@ -9,6 +9,7 @@ import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.JobState;
 import io.shardfence.raft.RaftOptions;
 import io.shardfence.shard.state.ReplicaOrigin;
 import io.shardfence.simulator.cluster.ClusterShape;
@@ -119,6 +120,37 @@ class UncomparedRowsTest extends WrongRowScenario {
 
         long missingCount = countMissingRows();
         KnownBugs.expectFailure("rows-2", () -> assertThat(missingCount).isZero());
+    }
+
+    @Test
+    void commitOfALaterCopyLeavesARebuiltReplicaCompared() {
+        startCluster();
+        Command.Builder throttled = Commands.createReshard("throttled", "0%..50%", RECIPIENT).toBuilder();
+        throttled.getReshardBuilder().setBytesPerSecond(1);
+        simulation.requireOutcome(throttled.build(), OUTCOME_STATUS_OK);
+        simulation.requireOutcome(Commands.createStartByHold("start", "default"), OUTCOME_STATUS_OK);
+        simulation.waitUntil(
+                "every recipient has staged rows",
+                () -> getServers().stream()
+                        .noneMatch(node -> listRecipientKeys(node).isEmpty()));
+        SimulatedNode source = cluster.findShardLeader(RECIPIENT).orElseThrow();
+        SimulatedNode rebuilt = listOtherServers(source).get(0);
+        rebuildRecipient(rebuilt, source);
+        assertThat(getCopiedFromNode(rebuilt)).isZero();
+        dropDigests();
+
+        simulation.requireOutcome(Commands.createReshard("job", "50%..100%", RECIPIENT), OUTCOME_STATUS_OK);
+        simulation.waitUntil(
+                "the rebuilt replica has applied a commit",
+                () -> rebuilt.findShardState(RECIPIENT).getCommitCount() > 0);
+
+        assertThat(simulation.readJob("throttled").getState()).isEqualTo(JobState.JOB_STATE_RUNNING);
+        int copiedFromNode = getCopiedFromNode(rebuilt);
+        KnownBugs.expectFailure("staged-1", () -> assertThat(copiedFromNode).isZero());
+    }
+
+    private static int getCopiedFromNode(SimulatedNode node) {
+        return new ReplicaOrigin(node.findShardState(RECIPIENT)).getCopiedFromNode();
     }
 
     /** Returns the recipient's leader. */
