@@ -39,7 +39,7 @@ None of these breaks a promise. The manual has those that a user can meet.
 | Scale | A search of the balancer, a measurement of the disks and the last step of `status` [visit all shards](decisions/leader-at-scale.md): 5 to 40 ms with 10,000, and up to 110 in cold code. Creating such a cluster takes one turn of 0.3 s. A router has a connection to every server. |
 | Bench | The preload of `bench` gives up after five passes if a slow replica refuses writes, as for 6,716 of 18.9 million rows in one run. |
 | Code | Three relays, two hedging clients and two histories of leaderships [remain separate](decisions/package-layers.md#what-was-not-unified). `RaftGroup` has about 760 lines. |
-| Manual | It has about 42,000 words by `wc -w`, against an aim of 30,000. |
+| Manual | It has about 37,500 words by `wc -w`, against an aim of 30,000. |
 
 ## Seen once or only suspected
 

@@ -439,8 +439,23 @@ In three of four runs, the slowest stop without a fault took 119 to 187 ms, agai
 
 ### Jobs at 81ca69f8
 
-[Performance](../../docs/performance.md#jobs) has the medians and ranges of three alternating runs against 8c285cba. The [slow moves](../bugs/move-latency-after-backups.md) of the next section are gone.
+These are the medians and ranges of three alternating runs against 8c285cba. The [slow moves](../bugs/move-latency-after-backups.md) of the next section are gone.
 The runs of 0.7.0 waited 20, 6 and 79 CPU-seconds for the host, and those of 81ca69f8 5, 204 and 6. The run with 204 has most of its worst figures. Only the tables were kept, and not the line with the count of wrong rows.
+
+| Job | MiB/s: 0.7.0 | 0.8.0 | CPU-s/GiB: 0.7.0 | 0.8.0 | Write p99, ms: 0.7.0 | 0.8.0 |
+|---|---|---|---|---|---|---|
+| None | | | | | 4.4 (3.7–4.8) | 4.6 (4.3–4.7) |
+| Import | 187 (139–223) | 208 (203–223) | 58.1 (51.9–81.4) | 52.7 (49.8–55.3) | | |
+| Full backup | 269 (235–270) | 263 (241–278) | 19.8 (19.0–22.5) | 20.7 (19.4–22.0) | 16.0 (15.0–17.2) | 14.6 (14.2–18.0) |
+| Its verification | 1,194 (1,014–1,223) | 1,156 (1,075–1,199) | 3.8 (3.8–4.2) | 3.6 (3.5–4.2) | 9.0 (8.7–12.3) | 9.2 (9.1–9.4) |
+| Backup after 0.1% changed | 1,879 (1,809–1,906) | 1,796 (1,762–1,901) | 1.4 (1.4–1.5) | 1.3 (1.1–1.3) | 10.2 (9.7–11.7) | 8.3 (7.9–9.4) |
+| Backup after 2% | 1,753 (1,599–1,926) | 1,789 (1,563–1,881) | 1.8 (1.6–2.1) | 1.8 (1.6–1.9) | 9.9 (9.8–9.9) | 10.9 (10.3–13.5) |
+| `verify --new` | 3,083 (2,977–3,270) | 3,053 (2,831–3,304) | 1.1 (1.0–1.3) | 0.9 (0.9–1.0) | 7.7 (6.4–8.8) | 7.9 (7.3–8.5) |
+| Moving half of the chunks | 459 (406–468) | 413 (316–450) | 60.9 (60.5–71.6) | 58.2 (57.6–71.1) | 47.3 (38.7–56.0) | 52.5 (45.2–53.5) |
+| Repair of a killed server | 253 (248–271) | 269 (234–275) | 18.2 (17.2–24.4) | 13.4 (10.0–16.4) | 16.4 (14.1–21.1) | 16.6 (16.3–32.5) |
+| Restore | 451 (413–485) | 422 (388–470) | 32.4 (30.1–33.5) | 32.0 (30.9–33.5) | | |
+
+Write p99 is 2 ms lower during the backup after 0.1% and 1 ms higher during that after 2%, and the former backup and a repair take less CPU time. The other ranges overlap.
 
 ### Jobs at 32611e98
 
