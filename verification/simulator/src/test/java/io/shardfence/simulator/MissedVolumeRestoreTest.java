@@ -188,7 +188,7 @@ class MissedVolumeRestoreTest extends OutageScenario {
         cluster.getNetwork().removeFilter(filter);
 
         long readableCount = countReadableRows();
-        KnownBugs.expectFailure("claim-1", () -> assertThat(readableCount).isEqualTo(LostNodesScript.KEY_COUNT));
+        assertThat(readableCount).isEqualTo(LostNodesScript.KEY_COUNT);
         cluster.getNode(6).start();
         requireService();
     }

@@ -270,6 +270,8 @@ public final class MarkerKeeper {
             saveMarker(VolumeMarker.newBuilder().setOutdated(true).build(), this::recoverOutdatedDisk);
         } else if (verdict.getRequiresClaim()) {
             if (!own.getClaimed()) {
+                // Once the claim is logged, the verdict on a delayed report of the unclaimed marker is "outdated".
+                verdictId += 2;
                 saveMarker(own.toBuilder().setClaimed(true).build(), this::reportToCoordinators);
             }
         } else if (VolumeRestores.isRestoredFrom(history.getHistory(), own)) {
