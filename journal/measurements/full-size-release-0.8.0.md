@@ -89,3 +89,35 @@ None loses data or gives a wrong answer, and none is fixed.
 - Heavy writes to a full chunk while it moves. The loaders aimed none at them, and the stops' history aimed 200 a second at all moving chunks.
 - A rebalance to its end, drains of shards with rows, and a scrub that compares the replicas.
 - RESP on machines that stall, a split, a fragmented map, a slow network, and a mix of versions.
+
+## Second run, after the last fixes
+
+**Question.** Do the later fixes hold with 400 servers, 4,000 shards and 250 moves under a leader fault every 3 s?
+Does the fix of [arrivals-5](../bugs/arrivals-5.md) cause needless ownership checks, stalls or failed operations during failovers? With that of [rows-2](../bugs/rows-2.md), does `health` pass after a zone's return?
+
+**Answer.** No check failed, and no shard began an ownership check. **The fix of rows-2 was not exercised:** `health` passed, but no replica was rebuilt, because the zone caught up from the logs.
+The first run's rebuilds all came during its last reshard, which this one left out. This is **one run** of d0b5a97c7, made by a model on the same setup, in 16 minutes.
+
+| Check or figure | 575ce79d | d0b5a97c7 |
+|---|---|---|
+| Histories that passed | All 31 | All 30 |
+| Leader faults; crashes | 177; 0 | 129; 0 |
+| Ownership checks | | 0 in 58,066 map versions. No node logged a warning. |
+| Failed Java writes; the slowest | 0 of 24.6 million; 2.8 s | 0 of 16.5 million; 5.1 s, while the zone was down |
+| Failed RESP operations at the power loss; otherwise | 3,014; 157 in 4.0 million writes | 3,622; 628 in 2.6 million |
+| Stops, which all succeeded; of those, beside 200 moves or more | 434; 296 | 306; 207 |
+| The slowest stop under step-downs / kills / pauses | 341 / 227 / 528 ms | 243 / 326 / 423 ms |
+| Rebalance with stops: Java writes, p50 / p99 / max | 6.5 / 44 / 740 ms | 7.5 / 61 / 817 ms |
+| Abort of a reshard | 127 ms | 112 ms |
+| Reshards of 25% and 75%, which moved all 280 full chunks | 14 and 27 s | 19 and 27 s |
+| Full backup under step-downs; its hold | 36 s; 438 ms, with rows on 1,000 shards | 34 s; 647 ms, with rows on all 4,000 |
+| The zone's return, until `health` passed | 36 s | 25 s |
+| Restore of three layers | 28 s; all 8,420,901 rows equal | 27 s; 6,684,481 of 7,194,438 rows compared, all equal |
+| Time that other tenants took: of all servers; of the four worst machines while the zone was down | 2%; 10 to 22% | 4 to 5%; 35 to 52% |
+
+**One of the 14 comparisons did not finish.** Four exceeded a timeout of 50 s, which was too short. Three of them passed when repeated, and the fourth exceeded 60 s. Its three exports had the source's row counts and sizes, but their digests were not compared.
+
+**RESP failed more operations, and that was not traced.** On one loader, 222 errors said that the router had no proof of the connection, the error of [resp-at-full-size](../bugs/resp-at-full-size.md). The first run had none of those. The slowest RESP write took 10.6 s.
+Stalled machines are the likely cause: one server, which lost 52% of its time, had a replica for 67 of the 200 slowest writes of the outage. One run cannot rule out the code. The proofs have changed once since the first run, in 4d1d7683e.
+
+**Left out:** the check of the backups' cuts, `verify`, the further rebalance, and the last reshard with stops. The first phase of stops ran for 50 s instead of 60, and the full backup preceded the reshards.
