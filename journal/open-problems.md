@@ -54,7 +54,7 @@ None of these has been reproduced.
 | Damage | By reading, damage in a file that has just become obsolete costs a rebuild of the whole server. |
 | Slow servers | On noisy machines servers judged themselves slow and normal in turn, which caused 20 shard elections a second among 950. |
 | RESP | On 12 just-started servers whose hosts withheld 20 to 55% of their time, 2.6% of the first 10 s failed. At twice the sustainable rate, 12% of the writes on an overloaded machine ended `UNKNOWN`. |
-| RESP | 157 operations [timed out at full size](bugs/fleet-1.md), untraced. One trial of a half-closed backlog on a lossy link [undid writes](decisions/check-0.8-exit-codes.md), and 504 more with logging did not show by which proof. |
+| RESP | 157 operations [timed out at full size](bugs/fleet-1.md), and 628 failed in [a second run](measurements/full-size-release-0.8.0.md#second-run-after-the-last-fixes), 222 of them without a connection proof. Neither was traced. One trial of a half-closed backlog on a lossy link [undid writes](decisions/check-0.8-exit-codes.md), and 504 more with logging did not show by which proof. |
 | Volumes | By reading, a coordinator's volume that is put back a second time beside a late coordinator [still counts as restored](bugs/resume-1.md). By reading, a manual `verify` that an increment overtakes [is ignored](bugs/floor-1.md) until the next backup. |
 | Full disks | With two disks lost in turn and two full disks, the model has a [loss](bugs/seed-114014207.md) that the product has not shown. |
 | HTTP | At a load average above 200 on 32 cores, several stops, starts and aborts had no answer within 33 s. By reading, only a stall of the node's event loop, or of the client, can outlast the 27 s timer of a command that is not pipelined. |
@@ -164,7 +164,7 @@ up to four entries a second for each [repository job](decisions/job-progress.md)
 - [The final check](decisions/final-check-0.7.0.md) lists what it left out. Its hour on full disks had no wrong answer, but did not pass, and was not repeated after the fixes. A server's memory rose from 712 to 821 MiB in it.
 - 28 of 47 [planted bugs](decisions/planted-bugs-0.7.md) survived the tests that they met, and have tests now. By that rate, other guards of the new code lack a test. The campaign had 27,000 seeds, against an aim of 100,000.
 - The comparison of builds was measured for 0.6.2 only on `archive`. The window for catching up and the floor of a link's window were not timed alone.
-- 0.8.0 has not run on more than 400 servers, and its [run at full size](measurements/full-size-release-0.8.0.md#not-run) preceded the last fixes.
+- 0.8.0 has not run on more than 400 servers, and its [runs at full size](measurements/full-size-release-0.8.0.md#not-run) left out several faults.
 - No run of this version on 1,000 machines, on AArch64, under a real cgroup limit, or under systemd with the new unit.
 - Seen once: the process of a paused server vanished during a [check of RESP](decisions/check-0.7-resp.md). In a later case a server shut down cleanly when the shell that had launched it ended.
 - `watch.pml` has one key, and `correction.pml` no rows. The handover of connections to router threads, parallel exports, the skipping of table files and the checks of long commands have no model. Formation permits are argued, not model-checked. The model of table files has no change of members.
