@@ -38,13 +38,7 @@ class ReturnedRangeTest extends OutageScenario {
     /** The check changes no chunk, so the shard's map version stays below that of the arrival. */
     @Test
     void shardServesAfterLosingTheArrivalAndTheDepartureOfARange() {
-        startCluster(ClusterShape.createStopped(6, 2, 4, 2, 4));
-        cluster.getScheduler().runFor(5_000);
-        List<FakeDisk> oldDisks = script.copyServerDisks();
-        moveRange("first", "0%..25%", 1);
-        moveRange("second", "0%..25%", 0);
-
-        script.startServersOnDisks(oldDisks);
+        startOnDisksFromBeforeTwoMoves();
 
         moveRange("third", "75%..100%", 0);
         assertThat(script.readValues().keySet())
@@ -57,12 +51,7 @@ class ReturnedRangeTest extends OutageScenario {
     /** Shard 1 has lost the arrival and the departure of the range, so its check changes no chunk. */
     @Test
     void checkIsNotRepeatedAfterAnElectionOfTheCoordinators() {
-        startCluster(ClusterShape.createStopped(6, 2, 4, 2, 4));
-        cluster.getScheduler().runFor(5_000);
-        List<FakeDisk> oldDisks = script.copyServerDisks();
-        moveRange("first", "0%..25%", 1);
-        moveRange("second", "0%..25%", 0);
-        script.startServersOnDisks(oldDisks);
+        startOnDisksFromBeforeTwoMoves();
         Set<Integer> checkingShards = new TreeSet<>();
         cluster.getNetwork().addFilter((sender, receiver, lane, message) -> {
             if (message.getShardReport().getOwnershipDoubtId() != 0) {
@@ -95,6 +84,15 @@ class ReturnedRangeTest extends OutageScenario {
 
         List<Integer> outdatedKeys = listOutdatedKeys(lastValue);
         KnownBugs.expectFailure("arrivals-5", () -> assertThat(outdatedKeys).isEmpty());
+    }
+
+    private void startOnDisksFromBeforeTwoMoves() {
+        startCluster(ClusterShape.createStopped(6, 2, 4, 2, 4));
+        cluster.getScheduler().runFor(5_000);
+        List<FakeDisk> oldDisks = script.copyServerDisks();
+        moveRange("first", "0%..25%", 1);
+        moveRange("second", "0%..25%", 0);
+        script.startServersOnDisks(oldDisks);
     }
 
     /** Returns the last value from before the moves. */

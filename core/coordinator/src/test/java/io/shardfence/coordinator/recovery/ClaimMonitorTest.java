@@ -37,13 +37,7 @@ class ClaimMonitorTest {
     @Test
     void recipientThatAnswersOnlyOnceOutdatesTheFormerOwner() {
         monitor.onClaim(createRecipientInventory());
-        ShardInventory.Builder donor = createInventory(DONOR, MAP_VERSION);
-        addDeparture(donor, 0, RECIPIENT, MAP_VERSION);
-        monitor.onClaim(donor.build());
-        monitor.onClaim(createInventory(OUTDATED_SHARD, 0)
-                .addOwnedBounds(0)
-                .addOwnedBounds(1)
-                .build());
+        submitFormerOwnerClaims();
 
         runTicks();
 
@@ -62,13 +56,7 @@ class ClaimMonitorTest {
                 .setMapVersion(MAP_VERSION + 1);
         addDeparture(recipient, 0, SILENT_SHARD, MAP_VERSION + 1);
         monitor.onClaim(recipient.build());
-        ShardInventory.Builder donor = createInventory(DONOR, MAP_VERSION);
-        addDeparture(donor, 0, RECIPIENT, MAP_VERSION);
-        monitor.onClaim(donor.build());
-        monitor.onClaim(createInventory(OUTDATED_SHARD, 0)
-                .addOwnedBounds(0)
-                .addOwnedBounds(1)
-                .build());
+        submitFormerOwnerClaims();
         Runnable assertion = () -> assertThat(requests)
                 .filteredOn(ClaimRequest::hasOutdatedMapVersion)
                 .extracting(ClaimRequest::getShard)
@@ -91,6 +79,16 @@ class ClaimMonitorTest {
         monitor.onClaim(createRecipientInventory());
         runTicks();
         assertThat(requests).extracting(ClaimRequest::getShard).doesNotContain(RECIPIENT);
+    }
+
+    private void submitFormerOwnerClaims() {
+        ShardInventory.Builder donor = createInventory(DONOR, MAP_VERSION);
+        addDeparture(donor, 0, RECIPIENT, MAP_VERSION);
+        monitor.onClaim(donor.build());
+        monitor.onClaim(createInventory(OUTDATED_SHARD, 0)
+                .addOwnedBounds(0)
+                .addOwnedBounds(1)
+                .build());
     }
 
     /** Leaves in {@link #requests} those of one second. */
