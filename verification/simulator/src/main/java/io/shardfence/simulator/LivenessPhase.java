@@ -123,13 +123,33 @@ final class LivenessPhase {
             restartSurvivor(deadNode);
             return;
         }
-        SimulatedNode survivor = Draws.pickOne(random, survivors);
+        SimulatedNode survivor = pickSurvivor(survivors);
         cluster.getTimeline().addLine(() -> "FAULT: CRASH of " + survivor + " beside the dead " + deadNode);
         NodeFaults.crashNode(survivor).run();
         simulation.waitUntil(
                 survivor + " has recovered beside " + deadNode, () -> survivor.isRecovered(cluster.getTopology()));
         checkWrites();
         simulation.waitWhile(() -> Quiescence.findPendingWork(simulation, faultyNodes));
+    }
+
+    private SimulatedNode pickSurvivor(List<SimulatedNode> survivors) {
+        SimulatedNode survivor = Draws.pickOne(random, survivors);
+        return hasLeftCoordinatorGroup(survivor)
+                ? pickSurvivor(
+                        survivors.stream().filter(node -> node != survivor).toList())
+                : survivor;
+    }
+
+    /** A removed coordinator stays in the topology while an added one is dead, but is no voter, and so never recovers. */
+    private boolean hasLeftCoordinatorGroup(SimulatedNode node) {
+        return node.isCoordinator()
+                && cluster.getTopology().getNodesList().stream()
+                        .anyMatch(info -> info.getId() == node.getId() && info.getLeaving())
+                && cluster.getMembers().stream()
+                        .filter(peer -> peer.isCoordinator() && peer.isRunning())
+                        .flatMap(peer -> peer.getRaftHost().describeLedGroups().stream())
+                        .anyMatch(group ->
+                                group.getMembersList().stream().noneMatch(member -> member.getNode() == node.getId()));
     }
 
     /** Proves that the faults were the only obstacle: without them, the cluster becomes balanced. */
