@@ -154,6 +154,7 @@ up to four entries a second for each [repository job](decisions/job-progress.md)
 - No deterministic test covers the wait of `restore --volumes` for the shards, and one `UNAVAILABLE` read after it is [unexplained](bugs/known-56.md). Faults of S3 during a restore were tried only against a mock.
 - No test changes the throttle of a job that data directory 5, 6 or 7 began. The test of the peers of added shards covers only the placement without copysets.
 - The simulator takes a restore's loaded rows from the shards' state, not from acknowledgements. It changes no users, its merges have no rows, and its random campaigns lose no node for good.
+- The simulator counts a replica as recovered before it has applied its log. So its permanent fault can cut off the only replica with a moved chunk, and [seed 117013235](bugs/seed-117013235.md) fails for that reason.
 - No server with 100 GiB was timed. Serving was timed only with 256-byte rows in memory, for seconds.
 - The simulator has no fault for a recipient's pause during a compaction of level 0. No test covers runs of chunks that return to their rule, the interval between the balancer's searches, or a real process's exit after its lease.
 - Grafana has not loaded the dashboard; only its queries ran. The costs of the latency counters and of the client jar's TLS were not measured.
