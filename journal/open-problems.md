@@ -48,6 +48,7 @@ None of these has been reproduced.
 | Area | Observation |
 |---|---|
 | Lost reports | tools-1, -2, -7, -8, -10 and api-3 were found in restore, import and related commands of 0.5.0. Their reports were lost before anyone fixed them. Models that tested those commands later may have found some again. |
+| Backups | By reading, a replica that deletes a damaged file of version marks and then replays a move might [skip rows in an incremental backup](bugs/seed-117002696.md#not-tested). A second replica's confirmation would detect it. |
 | Copies | On one-core servers, one run of 0.5.0 had moves in flight for 182 s at 9 MiB/s, and failed the check of promise 8. A later build passed at 11 MiB/s. |
 | Reshard | The leader applies the end of 27,000 copies in one turn of 0.15 s, so the 200,000 that are admitted would probably cost an election. |
 | Placement | In one run on an overloaded machine, no move committed for 60 s until the load ended. One [forecast](bugs/page-6.md) was five times too short. |

@@ -81,6 +81,7 @@ public final class FakeDisk implements HistoryStore {
         copy.unsyncedLogWrites.addAll(unsyncedLogWrites);
         copy.stateHistory.copyFrom(stateHistory);
         copy.tableImage.copyFrom(tableImage);
+        copy.versionMarks.copyFrom(versionMarks);
         copy.checkpoints.putAll(checkpoints);
         if (keptDisk != null) {
             copy.keptDisk = keptDisk.copy();

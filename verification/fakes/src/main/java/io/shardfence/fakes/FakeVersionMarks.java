@@ -13,6 +13,13 @@ final class FakeVersionMarks {
     private final TreeMap<byte[], VersionMarks> marksByRangeStart = new TreeMap<>(Arrays::compareUnsigned);
     private final List<StateImage> images = new ArrayList<>(List.of(StateImage.EMPTY));
 
+    void copyFrom(FakeVersionMarks source) {
+        marksByRangeStart.clear();
+        marksByRangeStart.putAll(source.marksByRangeStart);
+        images.clear();
+        images.addAll(source.images);
+    }
+
     void markVersion(KeyRange range, int version, StateImage image) {
         images.add(image);
         marksByRangeStart.put(range.start(), getMarks(range).addMark(version, images.size() - 1));

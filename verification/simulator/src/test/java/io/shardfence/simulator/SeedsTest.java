@@ -43,6 +43,13 @@ class SeedsTest {
                 .isEmpty();
     }
 
+    /** See journal/bugs/seed-117002696.md. */
+    @Test
+    void oldDiskKeepsItsVersionMarks() {
+        assertThat(new SeededRun(117_002_696, RuleSet.PRODUCTION).run().describeFailure())
+                .isEmpty();
+    }
+
     /** The seeds are fixed, so that a commit's result repeats. New seeds run in campaigns. */
     @Test
     void seedsAbove32BitsPass() {
