@@ -15,11 +15,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the selected rows of a backup, or their differences from another backup, in row order. It calls the consumer on one thread at a
- * time, which is the caller's unless the selection has more than {@link #RANGES_PER_TASK} ranges.
+ * time, which is the caller's unless the selection has more than {@link #MIN_RANGES_PER_TASK} ranges.
  */
 public final class BackupExport {
-    /** The ranges of one task share the blocks that it reads, and the next task may read the last of them again. */
-    static final int RANGES_PER_TASK = 256;
+    private static final int MIN_RANGES_PER_TASK = 256;
+
+    /** Each task may read again the last block that its predecessor has read of every layer, so this bounds the repeated reads. */
+    private static final int MAX_TASK_COUNT = 16;
 
     private final BackupReader backup;
     private final RowSelection selection;
@@ -75,21 +77,22 @@ public final class BackupExport {
     private void readSelection(int layerCount, RangeReader reader, ChangeConsumer consumer)
             throws IOException, InterruptedException {
         List<RowSelection.Range> ranges = selection.listRanges();
-        if (ranges.size() <= RANGES_PER_TASK) {
+        if (ranges.size() <= MIN_RANGES_PER_TASK) {
             reader.readRanges(ranges, consumer);
             return;
         }
+        int rangesPerTask = Math.max(MIN_RANGES_PER_TASK, (ranges.size() - 1) / MAX_TASK_COUNT + 1);
         OrderedOutput output = new OrderedOutput(consumer);
         ParallelTasks.runTasks(
-                IntStream.rangeClosed(0, (ranges.size() - 1) / RANGES_PER_TASK)
+                IntStream.rangeClosed(0, (ranges.size() - 1) / rangesPerTask)
                         .boxed()
                         .toList(),
                 ReaderThreads.getThreadCount(
                         Runtime.getRuntime().maxMemory(), layerCount, OrderedOutput.MAX_BUFFER_BYTES),
                 index -> {
                     OrderedOutput.TaskBuffer buffer = output.new TaskBuffer(index);
-                    int start = index * RANGES_PER_TASK;
-                    reader.readRanges(ranges.subList(start, Math.min(ranges.size(), start + RANGES_PER_TASK)), buffer);
+                    int start = index * rangesPerTask;
+                    reader.readRanges(ranges.subList(start, Math.min(ranges.size(), start + rangesPerTask)), buffer);
                     buffer.finishTask();
                     return index;
                 });

@@ -116,6 +116,20 @@ class BackupExportTest {
         expectExports(base, backup, allKeys, key -> true);
     }
 
+    @Test
+    void bytesReadDoNotGrowWithTheKeyCount() throws Exception {
+        Backup backup = addBackup(null, new Random(1), 600, 1, true);
+        new BackupExport(openBackup(backup), ALL_ROWS).readRows((key, value) -> {});
+        long fullByteCount = readByteCount.getAndSet(0);
+        RowSelection keys = RowSelection.selectKeys(IntStream.range(0, 50_000)
+                .mapToObj(index -> ByteString.copyFromUtf8("absent-" + index))
+                .toList());
+
+        new BackupExport(openBackup(backup), keys).readRows((key, value) -> {});
+
+        assertThat(readByteCount).hasValueBetween(fullByteCount / 2, 16 * fullByteCount);
+    }
+
     private void expectExports(Backup base, Backup backup, RowSelection selection, Predicate<String> isSelected)
             throws Exception {
         Map<String, String> rows = new HashMap<>();
