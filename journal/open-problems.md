@@ -132,6 +132,7 @@ Since 0.7.0:
 - After a router's stall, the conflicting RESP writes of a stream above 0.6 MB/s [fail](bugs/known-2.md) where 0.7.0 could lose a write.
 - On `archive`, the slowest stop without a fault took 119 to 187 ms in three of four runs, against at most 76.
 - On a heap of 512 MiB, a restore of 30 layers from a slow S3 store took [115 s, against 42](decisions/check-0.8-job-commands.md) with all its threads.
+- `export --keys-file` [reads a small layer up to 16 times](bugs/fleet-3.md), once in each task.
 - Shards that `recover` has continued [wait for every other shard](bugs/arrivals-1.md).
 
 Stops among 400 processes took about 1 s, against 0.2 s before nodes were verified, on another saturated machine. On one machine the two builds took 1.75 and 0.99 s, once each. The cause is unknown.

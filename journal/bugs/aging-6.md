@@ -11,4 +11,6 @@
 The first test had a hold every 3 s, and failed with the fix too: each hold admitted the 512 KB of 16 waiting writers, and the throttle allows 384 KB in that time. No accounting afterwards can repay that.
 Only slowing writes during the hold could, but an operator who stops the balancer expects his writes back. So a job needs its holds to admit less than 5/8 of what it may send between them, and `status` names the hot rows otherwise.
 
+The finder's script, with a backup every 10 s, is near that limit. On overloaded machines its reshard [did not commit within 150 s](../decisions/final-check-0.8.0-scripts.md) in two of four runs, which was not traced.
+
 **Tests.** `JobLivenessTest.insertsDoNotOutrunTheCopy` with `SHORT_HOLD` has the report's interval. `insertsThatFrequentHoldsAdmitDoNotOutrunTheCopy` has 3 s, as an expected failure.

@@ -36,4 +36,4 @@ Each passed in its first run on this commit.
 
 ## A cost that a passing script shows
 
-In backups-13, `export --keys-file` read 746 and 748 MiB of a backup of 11 MiB, in two runs. It read 14 MiB before [fleet-3](../bugs/fleet-3.md), whose tasks each read a block of every layer again. The script's limit is 2 GiB, and the rows were right.
+In backups-13, `export --keys-file` read 746 and 748 MiB of a backup of 11 MiB, in two runs. It read 14 MiB before [fleet-3](../bugs/fleet-3.md), whose tasks each read a block of every layer again. The script's limit is 2 GiB, and the rows were right. With the later bound on the tasks it read 158 MiB.
