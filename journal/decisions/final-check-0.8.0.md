@@ -50,7 +50,7 @@ The script could not finish on two records of the overloaded runs, which lack a 
 
 | Check | Result |
 |---|---|
-| `scripts/test-upgrade` with the real 0.7.0 | The exit code was not seen. |
+| `scripts/test-upgrade` with the real 0.7.0 | **No verdict.** In 35 minutes it passed the checks of all ten stages (151,805 operations, 25 faults, 404 stops) and ran 124 restores. The model ended it at the deadline after it had printed its counts, but before its verdict on the record. |
 | `./shardfence model --deep` | All 216 searches were complete: 123 without a violation, in 221 million states, and 93 that must reach a goal. |
 | The 255 races | Each found its named violation with a counterexample. They ran in one process, as in `RaceTest`; `ModelCommandTest` runs only one. |
 
