@@ -164,7 +164,8 @@ up to four entries a second for each [repository job](decisions/job-progress.md)
 - No test bounds write p99 for link and disk together. The delivery of `--latency-budget` is tested only against fake shards.
 - The cost of splits to writes and routing was not measured. The backup routes were not tried with credentials, nor the exit code 75 of `backup --output`.
 - The base level's size, followers' delayed applying and the limit on store calls have no tests of their own. `CheckpointsTest` timed out once on a busy machine, for [no known cause](bugs/known-58.md).
-- [The final check](decisions/final-check-0.7.0.md) lists what it left out. Its hour on full disks had no wrong answer, but did not pass, and was not repeated after the fixes. A server's memory rose from 712 to 821 MiB in it.
+- The [final check of 0.8.0](decisions/final-check-0.8.0.md) lists its failures and gaps. Two scheduled backups failed in it under overload, and one torn `RANGE` of an upgrade is only probably from 0.7.0.
+- [That of 0.7.0](decisions/final-check-0.7.0.md) lists what it left out. Its hour on full disks had no wrong answer, but did not pass, and was not repeated after the fixes. A server's memory rose from 712 to 821 MiB in it.
 - 28 of 47 [planted bugs](decisions/planted-bugs-0.7.md) survived the tests that they met, and have tests now. By that rate, other guards of the new code lack a test. The campaign had 27,000 seeds, against an aim of 100,000.
 - The comparison of builds was measured for 0.6.2 only on `archive`. The window for catching up and the floor of a link's window were not timed alone.
 - 0.8.0 has not run on more than 400 servers, and its [runs at full size](measurements/full-size-release-0.8.0.md#not-run) left out several faults.

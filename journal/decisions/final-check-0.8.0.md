@@ -1,6 +1,6 @@
 # The final check of 0.8.0
 
-A model that did not write the code ran these checks on d0b5a97c7. They do not cover the later change of `MarkerKeeper`. No write was lost. The only wrong answers were torn `RANGE` replies during an upgrade, [see below](#the-failures).
+A model that did not write the code ran these checks on d0b5a97c7. They do not cover the two later changes of the product, [claim-1](../bugs/claim-1.md) and the bound of [fleet-3](../bugs/fleet-3.md). The [reproduction scripts](final-check-0.8.0-scripts.md) and the [run at full size](../measurements/full-size-release-0.8.0.md#second-run-after-the-last-fixes) have their own files. No write was lost. The only wrong answers were torn `RANGE` replies during an upgrade, [see below](#the-failures).
 The machine had 32 cores and a load average of 100 to 540 during most runs, so no time here measures speed.
 
 ## The recorder
@@ -53,6 +53,17 @@ The script could not finish on two records of the overloaded runs, which lack a 
 | `scripts/test-upgrade` with the real 0.7.0 | **No verdict.** In 35 minutes it passed the checks of all ten stages (151,805 operations, 25 faults, 404 stops) and ran 124 restores. The model ended it at the deadline after it had printed its counts, but before its verdict on the record. |
 | `./shardfence model --deep` | All 216 searches were complete: 123 without a violation, in 221 million states, and 93 that must reach a goal. |
 | The 255 races | Each found its named violation with a counterexample. They ran in one process, as in `RaceTest`; `ModelCommandTest` runs only one. |
+
+## New seeds
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| 575ce79d | 15,000 from 114000001 | [114014207](../bugs/seed-114014207.md): a lost shard, fixed |
+| b5ba06d0f | 15,000 from 116000001 | [116002592](../bugs/seed-116002592.md): an outage, fixed |
+| 79ecb80b0 | 25,000 from 117000001 | Three faults of the simulator: [117002696](../bugs/seed-117002696.md) and [117007466](../bugs/seed-117007466.md) are fixed, and [117013235](../bugs/seed-117013235.md) still fails. |
+| f39cf4c8c, after the last change of simulated product code | 15,000 from 121000001 | None |
+
+The first 55,000 found two bugs of the product, both also in 0.7.0, so a longer campaign would probably find more.
 
 ## Not checked
 
